@@ -27,4 +27,6 @@ WebSockets carry no writes. The messages of a gRPC stream are separate requests,
 A sender that retried in its body was locked out for good, for 32 of 50 cars. A retry that came behind a newer report followed that one, which awaited the retry.
 Now an object with a failed report is ordered by versions alone. `HintsTest.aRetryDoesNotAwaitTheNewerReportThatAwaitsIt` shows it.
 
-**Left.** Another such test found that an invalid report among an object's retries gets the next one refused once, since the port counts it before it is checked. A retry applies. No fix was tried.
+Another such test found that an invalid report among an object's retries got the next one refused. The port chose what each write awaits before the writes were checked.
+Now the gateway asks it for each valid write, and first tells it of the invalid ones, which may have been refused unread before.
+`BodyOrderTest.anInvalidLineAmongRetriesHoldsNothingUp` and `HintsTest.aBodyHearsOfItsInvalidWritesBeforeItOrdersTheValidOnes` have the two sides.

@@ -1,6 +1,5 @@
 package io.starling.cluster.port;
 
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,26 @@ public final class Turn {
      */
     public record Awaited(@Nullable ReportVersion report, boolean alone) {}
 
+    /** What a body knows of its failed reports. It is called while its request is handed over, with the index of a write. */
+    public interface Retries {
+        /** Comes for each valid write, in order. */
+        @Nullable
+        Awaited awaitedBy(int write);
+
+        /** Comes before those. */
+        default void onInvalid(int write) {}
+    }
+
+    public static final Retries NO_RETRIES = write -> null;
+
+    public final Retries retries;
+
     private final AtomicLong firstFailed;
     private final long number;
     private final @Nullable OpenReports reports;
-    private final Map<Integer, Awaited> awaited;
 
-    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, Awaited> awaited) {
-        this.awaited = awaited;
+    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports, Retries retries) {
+        this.retries = retries;
         this.reports = reports;
         this.firstFailed = firstFailed;
         this.number = number;
@@ -31,20 +43,15 @@ public final class Turn {
 
     /** For a request that is a body by itself. Those that are cut from one take its {@link #next} turns. */
     public static Turn first() {
-        return new Turn(new AtomicLong(Long.MAX_VALUE), 0, null, Map.of());
+        return new Turn(new AtomicLong(Long.MAX_VALUE), 0, null, NO_RETRIES);
     }
 
     public Turn next() {
-        return next(Map.of());
+        return next(NO_RETRIES);
     }
 
-    /** The keys are the indexes of writes. */
-    public Turn next(Map<Integer, Awaited> failedBefore) {
+    public Turn next(Retries failedBefore) {
         return new Turn(firstFailed, number + 1, reports(), failedBefore);
-    }
-
-    public @Nullable Awaited awaitedBy(int write) {
-        return awaited.isEmpty() ? null : awaited.get(write);
     }
 
     public boolean isWhole() {

@@ -67,7 +67,7 @@ final class Packer {
                 }
                 rows.set(sheet, index, write);
             } catch (BadInput bad) {
-                reject(index, bad, reply);
+                reject(request, index, bad, reply);
             }
         };
         if (request.isPacked()) {
@@ -114,12 +114,12 @@ final class Packer {
             request.unpack(reader, sheet);
         } catch (BadInput bad) {
             sheet.add(request.count());
-            IntStream.range(0, request.count()).forEach(index -> reject(index, bad, reply));
+            IntStream.range(0, request.count()).forEach(index -> reject(request, index, bad, reply));
             return;
         }
         for (int index = 0; index < sheet.rows(); index++) {
             if (packed.isPlain(sheet, index)) {
-                adopt(index, live, cut, reply);
+                adopt(request, index, live, cut, reply);
             } else {
                 byte[] bytes = WriteRows.spell(sheet, index).toByteArray();
                 sheet.erase(index, index + 1);
@@ -128,7 +128,7 @@ final class Packer {
         }
     }
 
-    private void adopt(int index, boolean live, CutNotice cut, EncodedReply reply) {
+    private void adopt(Writes request, int index, boolean live, CutNotice cut, EncodedReply reply) {
         try {
             if (sheet.has(Columns.FIX_MILLIS, index)) {
                 checkFixTime(sheet.get(Columns.FIX_MILLIS, index), live, cut);
@@ -137,7 +137,7 @@ final class Packer {
                 rows.setTags(sheet, index, sheet.texts(), packed.tags());
             }
         } catch (BadInput bad) {
-            reject(index, bad, reply);
+            reject(request, index, bad, reply);
         }
     }
 
@@ -146,9 +146,10 @@ final class Packer {
         WriteRules.checkFixTime(millis, live, cut.getSnapshot() / 1000 - shift);
     }
 
-    private void reject(int index, BadInput bad, EncodedReply reply) {
+    private void reject(Writes request, int index, BadInput bad, EncodedReply reply) {
         sheet.erase(index, index + 1);
         reply.set(index, Outcome.INVALID_VALUE, 0);
+        request.turn().retries.onInvalid(index);
         reply.add(WriteDetail.newBuilder().setIndex(index).setError(bad.getMessage()));
     }
 

@@ -41,7 +41,7 @@ final class Succession {
                 if (!isMark && !hasVersion(sheet, row)) {
                     continue;
                 }
-                Turn.Awaited awaited = turn.awaitedBy(write);
+                Turn.Awaited awaited = turn.retries.awaitedBy(write);
                 if (awaited != null && awaited.alone()) {
                     open.forget(piece.print(row));
                 }

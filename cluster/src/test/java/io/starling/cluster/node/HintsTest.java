@@ -190,10 +190,13 @@ class HintsTest {
         var second = Map.of(0, new Turn.Awaited(new ReportVersion(0, 2), true));
         Write third = report(CAR, 3).build();
 
-        assertThat(inTurn(Turn.first().next(second), third, report(NEIGHBOUR, 9).build()))
+        assertThat(inTurn(
+                        Turn.first().next(second::get),
+                        third,
+                        report(NEIGHBOUR, 9).build()))
                 .containsExactly(REFUSED, APPLIED);
         assertThat(nodes.write("b", report(CAR, 2).build())).isEqualTo(APPLIED);
-        assertThat(inTurn(Turn.first().next(second), third)).containsExactly(APPLIED);
+        assertThat(inTurn(Turn.first().next(second::get), third)).containsExactly(APPLIED);
     }
 
     @Test
@@ -201,10 +204,35 @@ class HintsTest {
         var awaited = Map.of(0, new Turn.Awaited(new ReportVersion(0, 2), true), 1, new Turn.Awaited(null, true));
 
         assertThat(inTurn(
-                        Turn.first().next(awaited),
+                        Turn.first().next(awaited::get),
                         report(CAR, 3).build(),
                         report(CAR, 2).build()))
                 .containsExactly(REFUSED, APPLIED);
+    }
+
+    @Test
+    void aBodyHearsOfItsInvalidWritesBeforeItOrdersTheValidOnes() {
+        List<String> calls = new ArrayList<>();
+        Turn turn = Turn.first().next(new Turn.Retries() {
+            @Override
+            public Turn.Awaited awaitedBy(int write) {
+                calls.add("valid " + write);
+                return new Turn.Awaited(null, true);
+            }
+
+            @Override
+            public void onInvalid(int write) {
+                calls.add("invalid " + write);
+            }
+        });
+
+        inTurn(
+                turn,
+                report(CAR, 2).build(),
+                report(CAR, 3).setLat(999).build(),
+                report(CAR, 4).build());
+
+        assertThat(calls).containsExactly("invalid 1", "valid 0", "valid 2");
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster refuses only the first batch of a long body. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -92,6 +94,24 @@ class BodyOrderTest {
             assertThat(List.of(body.send(2, 1, 3), body.nextLine(), body.nextLine()))
                     .map(line -> line.contains("applied"))
                     .containsExactly(false, true, false);
+        }
+    }
+
+    @ParameterizedTest(name = "it was refused unread before: {0}")
+    @ValueSource(booleans = {false, true})
+    void anInvalidLineAmongRetriesHoldsNothingUp(boolean wasRefused) throws Exception {
+        var cluster = new ScriptedPorts();
+        cluster.invalidSeqs = Set.of(2L);
+        try (var served = new Served(cluster.ports());
+                var body = new Endless(served.connect())) {
+            cluster.writeRefusal = Optional.of("busy");
+            body.send(1);
+            body.send(wasRefused ? 2 : 1);
+            cluster.writeRefusal = Optional.empty();
+
+            assertThat(body.send(1, 2, 3)).contains("applied");
+            assertThat(body.nextLine()).contains("invalid");
+            assertThat(body.nextLine()).contains("applied");
         }
     }
 

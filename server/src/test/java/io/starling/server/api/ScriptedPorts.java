@@ -33,6 +33,7 @@ import io.starling.model.WriteFields;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -89,6 +90,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     /** Unlike an outage, it leaves the node ready and its connections open. */
     volatile Optional<String> writeRefusal = Optional.empty();
+
+    volatile Set<Long> invalidSeqs = Set.of();
 
     Ports ports() {
         return OnlyDefault.of(this, null);
@@ -171,7 +174,16 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         var applied = WriteReply.newBuilder().setNumber(request.number());
         var write = new WriteFields();
         request.forEach((index, bytes, from, to) -> {
-            Turn.Awaited order = request.turn().awaitedBy(index);
+            if (invalidSeqs.contains(write.read(bytes, from, to).getSeq())) {
+                request.turn().retries.onInvalid(index);
+                applied.addOutcomes(Outcome.INVALID)
+                        .addSnapshots(0)
+                        .addDetailsBuilder()
+                        .setIndex(index)
+                        .setError("bad");
+                return;
+            }
+            Turn.Awaited order = request.turn().retries.awaitedBy(index);
             ReportVersion awaited = order == null ? null : order.report();
             long seq = write.read(bytes, from, to).getSeq();
             if (awaited != null && awaited.seq() > newestSeq.get()) {

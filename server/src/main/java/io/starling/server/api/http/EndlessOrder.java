@@ -66,23 +66,39 @@ final class EndlessOrder {
     /** For the writes that were added since the last call, which get this reply. */
     Turn takeTurn(CompletableFuture<WriteReply> reply) {
         takeReplies();
-        Map<Integer, Turn.Awaited> awaited = new HashMap<>();
-        for (int index = 0; index < filling.size() && !failed.isEmpty() && !lostTrack; index++) {
-            Sent write = filling.get(index);
-            TreeMap<ReportVersion, Long> reports = failed.get(write.object);
-            if (reports != null) {
-                ReportVersion before = write.version == null ? reports.lastKey() : reports.lowerKey(write.version);
-                // Reports that left before a failure was known are not among these until they have failed too.
-                awaited.put(index, new Turn.Awaited(before, !seriesFailed));
-                if (write.version != null) {
-                    owe(reports, write.version);
-                }
-            }
-        }
-        unanswered.add(new Batch(filling, reply));
+        List<Sent> writes = filling;
+        unanswered.add(new Batch(writes, reply));
         filling = new ArrayList<>();
-        turn = turn.next(awaited);
+        turn = turn.next(failed.isEmpty() || lostTrack ? Turn.NO_RETRIES : retriesAmong(writes));
         return turn;
+    }
+
+    /** Only the ledger's door knows which writes are valid, and nothing may await another. */
+    private Turn.Retries retriesAmong(List<Sent> writes) {
+        return new Turn.Retries() {
+            @Override
+            public Turn.@Nullable Awaited awaitedBy(int index) {
+                return follow(writes.get(index));
+            }
+
+            @Override
+            public void onInvalid(int index) {
+                onOutcome(writes.get(index), Outcome.INVALID);
+            }
+        };
+    }
+
+    private Turn.@Nullable Awaited follow(Sent write) {
+        TreeMap<ReportVersion, Long> reports = failed.get(write.object);
+        if (reports == null) {
+            return null;
+        }
+        ReportVersion before = write.version == null ? reports.lastKey() : reports.lowerKey(write.version);
+        if (write.version != null) {
+            owe(reports, write.version);
+        }
+        // Reports that left before a failure was known are not among these until they have failed too.
+        return new Turn.Awaited(before, !seriesFailed);
     }
 
     /** While it does, further writes would only fail too. */
