@@ -17,6 +17,22 @@
 **What no fix can do.** A put carries no time, so a late put of a deleted name is the same row as the first put of a new one. To keep all out takes some bits for each name for ever, and 30 days of 50 a second take 2 GB as graves.
 At that rate a deletion now lasts about five hours for each GB of heap.
 
-**Cost.** More checkpoints while fences change. Backups lack buried deletions, so a restored cluster does not keep their late puts out.
+**Cost.** More checkpoints while fences change.
 
 **Tests.** `RoomForFencesTest.aFenceForEachRideNeverFillsTheMemory` was expected to fail until then. `DeletedFencesTest` has late puts, restores and restarts.
+
+## What broke this fix
+
+**Found by** the independent test of the fixes for restores, run by a model, on real processes.
+
+**How it showed.** After a restore, a late put revived a fence that had been deleted a minute before. Of four backups in order, the last one's fence was left out.
+
+**Cause.** Backups lacked graves, whose hashes covered the space's number and so fitted no other space. A lot with deletions from several backups noted none, and passed for the cluster's own.
+
+**Fix.** A lot now has a plot for each space and source, with hashes of plain names. Exports carry the plots, and a restore takes each in whole, with its age, unless the space has it already.
+Merging them name by name would take a search of all lots for each grave. So a name may have several deletions from backups, and a change must outrank all that came since the space's own last one.
+Graves end no live fence. The command looks those up in the file's graves, and sends them as ordinary deletions.
+
+**Cost.** 16 bytes of a backup for each grave. A smaller cluster forgets the graves over an hour old that exceed its share, as it would its own.
+
+**Tests.** `DeletedFencesTest.aBackupHasEveryDeletionThatStillCounts` was expected to fail until then. Its neighbours and `RestoresTest.gravesPassThroughFurtherBackupsAndIntoOtherSpaces` have the rest.

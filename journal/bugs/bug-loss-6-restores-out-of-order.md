@@ -57,7 +57,7 @@ The last two costs were no fix: a fence had to be deleted by hand, and merged ba
 **What cannot be decided.** A reused id and a report that was delivered late, without `fixTime`, are the same rows. A space that was made again and one whose ids were all forgotten give the same backup under 0.6.0. So these are named, and not ordered.
 
 **What cannot even be named.** Below level 6 a table must come out byte for byte as under 0.6.0, where a restored id or fence equals a written one. A later backup that lacks it cannot tell it from the cluster's own.
-Nor has a fence's row a condition there, so before `upgrade` a restored deletion can still end a put that comes after the command's list. And 0.6.0 wrote no former id into a backup, so its files from before and after a recovery equal those of two fleets.
+And 0.6.0 wrote no former id into a backup, so its files from before and after a recovery equal those of two fleets. `BackupsAfterRecoveryTest` has both cases, expected to fail.
 
 **Cost.** A restore sends one more row for each live fence that the file lacks, and exports the space once if it must name lacking objects. A fleet that replays old reports without `fixTime` into a new cluster gets them named, until it has caught up.
 
@@ -75,3 +75,15 @@ Nor has a fence's row a condition there, so before `upgrade` a restored deletion
 | A ban from a foreign backup became the cluster's own. | It counts as unnoted, so a later foreign backup names it. |
 
 `BackupsAfterRecoveryTest` and `DeletedFencesTest` have the cases.
+
+## A fence that is put during a restore, before `upgrade`
+
+**Found by** reading, by a model.
+
+Below level 6 a fence's row has no condition, so a restored deletion ended a put that came after the command's list. Now the command sends no deletion there.
+A space has had all those of its own backups. For any other backup it says that they are left out, and exits with 1, and a repeat after `upgrade` brings them.
+
+**What no fix can do.** A restored put with a higher version still replaces such a fence. Nodes of 0.6.0 must apply the same rows, and for them the highest version wins.
+The only put that replaces nothing has version 0, and would let every late put rewind the fence. To send none would leave a recovered cluster without its fences.
+
+**Tests.** `RestoresTest.beforeTheUpgradeNoDeletionEndsAFenceThatIsPutMeanwhile` failed without the fix. Its twin for a put is expected to fail.

@@ -6,8 +6,20 @@
 
 **Cause.** The editions with the old channel were no longer kept.
 
-**Fix.** From level 6 on, each edition carries its fence's last change of channel. A deferred leap notes how far its object had come.
+**A fix that fell short.** Each edition carried its fence's last change of channel. After two skipped changes the first channel still got no `leave`, nor did that of a fence whose deletion had lost its name. No catalog of bounded size can know what a table of any age has seen.
 
-**What is left.** After two skipped changes the first channel gets no `leave`, nor does that of a fence whose deletion has lost its name. No disk has those channels any more.
+**Fix.** From level 6 on, a table's image has the names and channels of the fences that its objects are in (`VisitedFences`). A recovery starts from images, so it can end every visit on its channel.
+A table keeps them in memory only while no catalog covers it, or a leap awaits judging. To keep them there always would have tripled a visit's memory where most fences have one visitor in a shard.
 
-**Test.** `BoundedStepsTest.aRecoveredTableTellsOfTheChannelsAndDeletionsThatItHasSkipped` failed without the fix.
+**Cost.** An image takes a name, a channel and one look-up for each visited fence.
+
+**What no fix can do.** An image from below level 6 may be by 0.6.0, and then has only the fences' numbers. Copies of one step must make the same events, so none of that level may use more.
+
+**Tests.** `BoundedStepsTest.aRecoveredTableTellsOfTheChannelsAndDeletionsThatItHasSkipped` and `aRecoveredTableEndsItsVisitsThoughTheCatalogHasForgottenTheirChannels` failed without the fix. The twin of the latter for an image of level 5 is expected to fail.
+
+## A recovery in the sweep of a deleted space
+
+**Found by** the independent test of the fixes for restores, run by a model, on real processes.
+
+1,632 fences of a deleted space kept their memory. The deletion had planned a range of steps for the sweep, and the recovery skipped those.
+Now every step sweeps while any such fence is left, and a table meets whatever editions a step has made. `DeletedFencesTest.aSpacesFencesAreDeletedInBoundedSteps` has the case.

@@ -62,6 +62,13 @@ public final class FenceRules {
         switch (op.getOpCase()) {
             case PUT -> check(op.getPut());
             case DELETE -> check(op.getDelete());
+            case GRAVES -> {
+                QueryRules.checkKnown("graves", op.getGraves());
+                GravePairs.check(op.getGraves().getPairs());
+                if (!op.hasRestore()) {
+                    throw new BadInput("graves need restore");
+                }
+            }
             case OP_NOT_SET -> throw new BadInput("an operation needs one of put and delete");
         }
     }
@@ -124,7 +131,7 @@ public final class FenceRules {
                 .build();
     }
 
-    /** The fence that an operation is about. */
+    /** The fence that an operation is about. It is empty for graves. */
     public static String name(FenceOp op) {
         return op.hasPut() ? op.getPut().getName() : op.getDelete().getName();
     }

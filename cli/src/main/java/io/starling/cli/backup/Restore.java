@@ -72,6 +72,9 @@ public final class Restore {
         LACKING_SPACE(
                 "Kept the space %s: it is from an earlier backup, and this one lacks it, so it may have been deleted",
                 "Where the file lacks a space, delete that if it has ended. For a backup of default alone, give --space default."),
+        DELETIONS(
+                "Left out the deletions of fences in the space %s, so a late put or an older backup can revive those",
+                "To restore the deletions of fences, run `starling upgrade` and then this again."),
         DOUBTFUL_AGE(
                 "Restored %s, which may or may not have expired: the backup's cluster disagreed with its clocks",
                 "Where a backup's cluster disagreed with its clocks, all ages may be off by that gap. Have the objects report again."),
@@ -204,7 +207,7 @@ public final class Restore {
         var fences = new RestoredFences(client.fences(), restore.build(), leftOut::add);
         return target.ordersBackups()
                 ? fences.write(saved.fences, progress)
-                : fences.writeByVersions(saved.fences, progress);
+                : fences.writeByVersions(saved.fences, target.space.getName(), progress);
     }
 
     /** See {@code Forget.asks}. */

@@ -12,12 +12,17 @@ import io.starling.cli.backup.Restore.LeftOut;
 import io.starling.cli.fences.FenceLoad;
 import io.starling.client.Fences;
 import io.starling.model.FenceRules;
+import io.starling.model.GravePairs;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Gives a space the fences of its backup, and names those that cannot be ordered against its own. */
 final class RestoredFences {
@@ -43,27 +48,52 @@ final class RestoredFences {
     FenceLoad write(List<ExportPart> parts, Consumer<String> progress) throws IOException {
         var load = new FenceLoad(fences, this::name);
         Map<String, Long> lacking = new HashMap<>(live);
+        List<FenceOp> graves = new ArrayList<>();
         for (ExportPart part : parts) {
-            List<FenceOp> ops = BackupFile.fences(part);
-            ops.forEach(op -> lacking.remove(FenceRules.name(op)));
-            load.send(
-                    ops.stream()
-                            .map(op -> op.toBuilder().setRestore(restore).build())
-                            .toList(),
-                    progress);
+            List<FenceOp> ops = new ArrayList<>();
+            for (FenceOp op : BackupFile.fences(part)) {
+                (op.hasGraves() ? graves : ops)
+                        .add(op.toBuilder().setRestore(restore).build());
+                lacking.remove(FenceRules.name(op));
+            }
+            load.send(ops, progress);
         }
-        var lack = FenceOp.newBuilder().setRestore(restore.toBuilder().setLacking(true));
-        List<FenceOp> lacks = new ArrayList<>();
-        lacking.forEach((name, version) ->
-                lacks.add(lack.setDelete(FenceDelete.newBuilder().setName(name).setVersion(version))
-                        .build()));
-        new FenceLoad(fences, this::name).send(lacks, unused -> {});
+        // The cluster forgets them in the order in which they come.
+        graves.sort(Comparator.comparingLong(op -> op.getGraves().getSnapshot()));
+        var uncounted = new FenceLoad(fences, this::name);
+        uncounted.send(graves, unused -> {});
+        uncounted.send(deletions(lacking, graves), unused -> {});
         return load;
     }
 
-    /** Below level 6 the cluster goes by versions alone, so nothing is sent that would change a live fence. */
-    FenceLoad writeByVersions(List<ExportPart> parts, Consumer<String> progress) throws IOException {
+    /** For the live fences that the file does not name. Some of them may be among its graves. */
+    private List<FenceOp> deletions(Map<String, Long> lacking, List<FenceOp> graves) {
+        Set<Long> hashes = lacking.keySet().stream().map(GravePairs::hashOf).collect(Collectors.toSet());
+        Map<Long, Long> buried = new HashMap<>();
+        for (FenceOp op : graves) {
+            var pairs = new GravePairs(op.getGraves().getPairs());
+            IntStream.range(0, pairs.size())
+                    .filter(index -> hashes.contains(pairs.hash(index)))
+                    .forEach(index -> buried.merge(pairs.hash(index), pairs.version(index), Math::max));
+        }
+        List<FenceOp> deletions = new ArrayList<>();
+        lacking.forEach((name, version) -> {
+            long hash = GravePairs.hashOf(name);
+            deletions.add(FenceOp.newBuilder()
+                    .setRestore(restore.toBuilder().setLacking(!buried.containsKey(hash)))
+                    .setDelete(FenceDelete.newBuilder().setName(name).setVersion(buried.getOrDefault(hash, version)))
+                    .build());
+        });
+        return deletions;
+    }
+
+    /**
+     * Below level 6 the cluster goes by versions alone. So no put is sent that would change a live fence, and no deletion at all,
+     * since its name may be put at any moment.
+     */
+    FenceLoad writeByVersions(List<ExportPart> parts, String space, Consumer<String> progress) throws IOException {
         var load = new FenceLoad(fences, this::name);
+        boolean lacksDeletions = false;
         for (ExportPart part : parts) {
             List<FenceOp> harmless = new ArrayList<>();
             for (FenceOp op : BackupFile.fences(part)) {
@@ -74,11 +104,16 @@ final class RestoredFences {
                         ? op.hasPut() && restore.getOutdated() && !restore.getRevive()
                         : present < version) {
                     name(op, FenceResult.getDefaultInstance());
-                } else {
+                } else if (op.hasPut()) {
                     harmless.add(op);
+                } else {
+                    lacksDeletions |= present == null && !restore.getOwn();
                 }
             }
             load.send(harmless, progress);
+        }
+        if (lacksDeletions) {
+            leftOut.accept(new LeftOut(Cause.DELETIONS, space));
         }
         return load;
     }

@@ -6,6 +6,7 @@ import io.starling.api.v1.InitRequest;
 import io.starling.cli.remote.NodeCaller;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Retention;
@@ -24,6 +25,9 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /** A cluster of one node in this process. A folder serves only one name, so that is fixed, and nothing listens there. */
 final class FixtureNode implements AutoCloseable {
@@ -39,6 +43,16 @@ final class FixtureNode implements AutoCloseable {
     private final ApiServer server;
 
     FixtureNode(Path data) throws IOException {
+        this(data, opened -> Level.unstored());
+    }
+
+    /** On the folder of release 0.6.0, before {@code starling upgrade}. */
+    static FixtureNode atLevelFive(Path data) throws IOException {
+        unzip(Path.of("src/test/formats/0.6.0/data.zip"), data);
+        return new FixtureNode(data, opened -> opened.level("test"));
+    }
+
+    private FixtureNode(Path data, Function<DataFolder, Level> level) throws IOException {
         boolean isNew = !Files.exists(data.resolve("sequencer"));
         folder = DataFolder.open(data, "starling", NAME);
         platform = new ThreadPlatform(
@@ -57,7 +71,9 @@ final class FixtureNode implements AutoCloseable {
                 FOR_EVER);
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(
-                Node.start(settings, platform).ports().orElseThrow(),
+                Node.start(settings, platform, level.apply(folder), () -> {})
+                        .ports()
+                        .orElseThrow(),
                 new ApiServer.Setup(anyPort, settings.api(), Access.open(), null, 1, new NoMeters(), () -> ""));
         if (isNew) {
             InitReply reply =
@@ -67,6 +83,16 @@ final class FixtureNode implements AutoCloseable {
             }
         }
         client = StarlingClient.connect(options());
+    }
+
+    static void unzip(Path archive, Path data) throws IOException {
+        try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path file = data.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(zip, file);
+            }
+        }
     }
 
     StarlingClient connect(String space) {

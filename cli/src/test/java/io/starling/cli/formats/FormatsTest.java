@@ -27,8 +27,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,7 +66,7 @@ class FormatsTest {
     @ParameterizedTest
     @MethodSource("releasesWithFacts")
     void aDataFolderKeepsItsSpacesFencesEventsAndSources(Path release) throws Exception {
-        unzip(release.resolve(DATA));
+        FixtureNode.unzip(release.resolve(DATA), data);
         try (var node = new FixtureNode(data)) {
             assertThat(Facts.of(node, asExportedBy(release)))
                     .containsExactlyElementsOf(Files.readAllLines(release.resolve(FACTS)));
@@ -95,7 +93,7 @@ class FormatsTest {
     @ParameterizedTest
     @MethodSource("releases")
     void aDataFolderOpensWholeAndGoesOn(Path release) throws Exception {
-        unzip(release.resolve(DATA));
+        FixtureNode.unzip(release.resolve(DATA), data);
         List<StoredObject> objects = contents(release).getObjectsList();
         try (var node = new FixtureNode(data)) {
             assertThat(node.export().getObjectsList())
@@ -284,15 +282,5 @@ class FormatsTest {
 
     private static ExportPart contents(Path release) throws IOException {
         return TextFormat.parse(Files.readString(release.resolve(CONTENTS)), ExportPart.class);
-    }
-
-    private void unzip(Path archive) throws IOException {
-        try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                Path file = data.resolve(entry.getName());
-                Files.createDirectories(file.getParent());
-                Files.copy(zip, file);
-            }
-        }
     }
 }

@@ -8,6 +8,7 @@ import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.Mark;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.cli.backup.BackupFile;
@@ -22,6 +23,7 @@ import io.starling.cli.remote.RestoreCommand;
 import io.starling.client.Queries;
 import io.starling.client.Writes;
 import io.starling.model.FenceRules;
+import io.starling.model.GravePairs;
 import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Backups of real nodes, restored as by the command. */
@@ -129,27 +132,88 @@ class RestoresTest {
     @Test
     void aFenceThatIsPutDuringARestoreStays() throws Exception {
         try (var node = new FixtureNode(folder.resolve("node"))) {
-            ExportPart part = withFences(
-                    node.export().getSnapshot(),
-                    TOLL.toBuilder().setName("other").build());
-            var deletions = FenceOps.newBuilder();
-            deletions.addOpsBuilder().getDeleteBuilder().setName(TOLL.getName()).setVersion(2);
-            Path file = HandMadeBackup.write(
-                    folder,
-                    part,
-                    part.toBuilder()
-                            .setDeletedFences(deletions.build().toByteString())
-                            .build());
-
-            Restore.Report report = Restore.run(
-                    node.client,
-                    SavedSpace.allIn(file).get(SpaceRules.DEFAULT),
-                    BackupFile.read(file, each -> {}),
-                    Set.of(),
-                    progress -> node.client.fences().put(TOLL).join());
+            List<LeftOut> leftOut = restoreBesideAPut(node, tollsDeletion());
 
             assertThat(node.client.fences().get(TOLL.getName()).join()).contains(TOLL);
-            assertThat(report.leftOut()).containsExactly(new LeftOut(Cause.LIVE_FENCE, TOLL.getName()));
+            assertThat(leftOut).containsExactly(new LeftOut(Cause.LIVE_FENCE, TOLL.getName()));
+        }
+    }
+
+    @Test
+    void beforeTheUpgradeNoDeletionEndsAFenceThatIsPutMeanwhile() throws Exception {
+        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
+            List<LeftOut> leftOut = restoreBesideAPut(node, tollsDeletion());
+
+            assertThat(node.client.fences().get(TOLL.getName()).join()).contains(TOLL);
+            assertThat(leftOut).containsExactly(new LeftOut(Cause.DELETIONS, SpaceRules.DEFAULT));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "loss-6: a put has no condition below level 6", withExceptions = AssertionError.class)
+    void beforeTheUpgradeNoFenceReplacesOneThatIsPutMeanwhile() throws Exception {
+        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
+            restoreBesideAPut(node, withFences(0, TOLL.toBuilder().setVersion(2).build()));
+
+            assertThat(node.client.fences().get(TOLL.getName()).join()).contains(TOLL);
+        }
+    }
+
+    private static ExportPart tollsDeletion() {
+        var deletions = FenceOps.newBuilder();
+        deletions.addOpsBuilder().getDeleteBuilder().setName(TOLL.getName()).setVersion(2);
+        return ExportPart.newBuilder()
+                .setDeletedFences(deletions.build().toByteString())
+                .build();
+    }
+
+    /** The toll is put between the file's first part and this one. */
+    private List<LeftOut> restoreBesideAPut(FixtureNode node, ExportPart second) throws Exception {
+        ExportPart part = withFences(
+                node.export().getSnapshot(), TOLL.toBuilder().setName("other").build());
+        Path file = HandMadeBackup.write(
+                folder, part, part.toBuilder().mergeFrom(second).build());
+        return Restore.run(
+                        node.client,
+                        SavedSpace.allIn(file).get(SpaceRules.DEFAULT),
+                        BackupFile.read(file, each -> {}),
+                        Set.of(),
+                        progress -> node.client.fences().put(TOLL).join())
+                .leftOut();
+    }
+
+    @Test
+    void gravesPassThroughFurtherBackupsAndIntoOtherSpaces() throws Exception {
+        Path file = folder.resolve("backup");
+        try (var first = new FixtureNode(folder.resolve("first"))) {
+            first.client
+                    .fences()
+                    .put(TOLL.toBuilder().setName("stadium").build())
+                    .join();
+            long now = first.export().getSnapshot();
+            var graves = FenceOps.newBuilder();
+            graves.addOpsBuilder()
+                    .getGravesBuilder()
+                    .setSnapshot(now)
+                    .setPairs(GravePairs.encode(Map.of("toll", 2L, "stadium", 2L)));
+            ExportPart part = withFences(now, TOLL.toBuilder().setName("other").build()).toBuilder()
+                    .setDeletedFences(graves.build().toByteString())
+                    .build();
+
+            assertThat(restore(first, HandMadeBackup.write(folder, part)))
+                    .containsExactly(new LeftOut(Cause.LIVE_FENCE, "stadium"));
+            Backups.save(first.client, file, progress -> {});
+        }
+        try (var second = new FixtureNode(folder.resolve("second"))) {
+            second.client.spaces().put(COURIERS).join();
+            assertThat(new CommandLine(new RestoreCommand())
+                            .execute(file.toString(), "--server", second.address(), "--space", COURIERS.getName()))
+                    .isZero();
+
+            try (var couriers = second.connect(COURIERS.getName())) {
+                assertThat(couriers.fences().put(TOLL).join().getOutcome()).isEqualTo(Outcome.SUPERSEDED);
+            }
+            assertThat(second.client.fences().put(TOLL).join().getOutcome()).isEqualTo(Outcome.APPLIED);
         }
     }
 

@@ -192,6 +192,8 @@ public final class FenceGateway implements FencePort {
             row.setPut(op.getPut().toBuilder()
                     .setName(name)
                     .setChannel(own(op.getPut().getChannel())));
+        } else if (op.hasGraves()) {
+            row.getGravesBuilder().setSpace(space).setGraves(op.getGraves());
         } else {
             row.setDelete(op.getDelete().toBuilder().setName(name));
         }

@@ -133,7 +133,11 @@ final class FenceStore {
     void prune() {
         long met = Long.MAX_VALUE;
         for (ShardCopy copy : copies) {
-            met = copy.stranded ? met : Math.min(met, copy.table.fences.met());
+            if (copy.stranded) {
+                copy.table.fences.leaveCatalog();
+            } else {
+                met = Math.min(met, copy.table.fences.met());
+            }
         }
         if (met != Long.MAX_VALUE) {
             catalog.editions.searchFrom(met);

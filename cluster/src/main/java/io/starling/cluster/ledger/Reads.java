@@ -1,7 +1,6 @@
 package io.starling.cluster.ledger;
 
 import io.starling.api.v1.FenceList;
-import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.GetReply;
 import io.starling.cluster.env.Address;
@@ -10,6 +9,7 @@ import io.starling.cluster.ledger.catalog.CatalogImage;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.table.Exported;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
 import io.starling.cluster.wire.ExportSlice;
@@ -17,7 +17,6 @@ import io.starling.cluster.wire.ExportSlice.Stage;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
 import io.starling.cluster.wire.LookupResult;
-import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -201,25 +200,7 @@ final class Reads {
         long snapshot = ask.getSnapshot();
         IntPredicate wanted = space -> !ask.hasSpace() || space == ask.getSpace();
         if (ask.getStage() == Stage.FENCES) {
-            CatalogImage fences = Objects.requireNonNull(export.fences);
-            var puts = FenceList.newBuilder();
-            var deletions = FenceOps.newBuilder();
-            for (FenceOp op : take(
-                    slice,
-                    fences.slots(),
-                    slot -> fences.lastOp(slot, snapshot).stream().toList(),
-                    FenceOp::getSerializedSize)) {
-                if (!wanted.test(SpacePrefix.spaceOf(FenceRules.name(op)))) {
-                    continue;
-                }
-                if (op.hasPut()) {
-                    puts.addFences(op.getPut());
-                } else {
-                    deletions.addOps(op);
-                }
-            }
-            slice.setFences(puts.build().toByteString())
-                    .setDeletedFences(deletions.build().toByteString());
+            takeFences(slice, Objects.requireNonNull(export.fences), snapshot, wanted);
         } else if (ask.getStage() == Stage.KEYS) {
             takeObjects(slice, image.keyRuns(), slot -> image.keys(slot, snapshot), wanted);
         } else {
@@ -239,6 +220,24 @@ final class Reads {
                     wanted);
         }
         result.setSlice(slice);
+    }
+
+    private static void takeFences(ExportSlice.Builder slice, CatalogImage fences, long snapshot, IntPredicate wanted) {
+        var puts = FenceList.newBuilder();
+        var deletions = FenceOps.newBuilder();
+        for (CommonRow row :
+                take(slice, fences.slots(), slot -> fences.rows(slot, snapshot), CommonRow::getSerializedSize)) {
+            if (row.hasPut() && wanted.test(SpacePrefix.spaceOf(row.getPut().getName()))) {
+                puts.addFences(row.getPut());
+            } else if (row.hasDelete()
+                    && wanted.test(SpacePrefix.spaceOf(row.getDelete().getName()))) {
+                deletions.addOpsBuilder().setDelete(row.getDelete());
+            } else if (row.hasGraves() && wanted.test(row.getGraves().getSpace())) {
+                slice.addGraves(row.getGraves());
+            }
+        }
+        slice.setFences(puts.build().toByteString())
+                .setDeletedFences(deletions.build().toByteString());
     }
 
     private static void takeObjects(

@@ -97,9 +97,7 @@ final class ShardCopy {
         step = next.getNumber();
         snapshot = next.getSnapshot();
         table.reach(snapshot, applier.watcher);
-        // The catalog never takes the step by which a recovery leaps.
-        boolean swept = catalog.spaces.sweepsAt(step) && step <= catalog.step();
-        table.fences.beforeRows(step, known.hasCommonRows() || swept, known.growthLimit());
+        table.fences.beforeRows(step, known.hasCommonRows(), known.growthLimit());
         table.spaces.beforeRows(catalog.spaces, step, known.hasCommonRows(), snapshot, applier);
         int rows = applier.apply(table, new OwnEntries(shard, known.batches, onRows), snapshot);
         EventRecord events = table.fences.afterRows();

@@ -19,6 +19,7 @@ import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ExportSlice;
+import io.starling.cluster.wire.SpaceGraves;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -153,6 +154,11 @@ final class ExportParts {
             deleted.computeIfAbsent(SpacePrefix.spaceOf(name), number -> FenceOps.newBuilder())
                     .addOpsBuilder()
                     .setDelete(op.getDelete().toBuilder().setName(SpacePrefix.plain(name)));
+        }
+        for (SpaceGraves graves : slice.getGravesList()) {
+            deleted.computeIfAbsent(graves.getSpace(), number -> FenceOps.newBuilder())
+                    .addOpsBuilder()
+                    .setGraves(graves.getGraves());
         }
         deleted.forEach((number, ops) -> parts.computeIfAbsent(
                         number, key -> ExportPart.newBuilder().setFences(NO_FENCES))

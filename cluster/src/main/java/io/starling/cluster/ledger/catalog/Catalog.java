@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.catalog;
 
 import com.google.common.collect.Streams;
+import com.google.common.primitives.UnsignedLongs;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceDelete;
@@ -17,8 +18,10 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CatalogHead;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.ForwarderCursor;
+import io.starling.cluster.wire.SpaceGraves;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.StoredEdition;
+import io.starling.cluster.wire.StoredGraves;
 import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
@@ -175,6 +178,8 @@ public final class Catalog {
     private FenceResult effect(CommonRow row, int limit) {
         return switch (row.getOfCase()) {
             case PUT, DELETE -> edit(row, limit).build();
+            case GRAVES ->
+                restore(row.getGraves(), row.getRestore().getBackup(), limit).build();
             case FORWARDER -> move(row.getForwarder(), row.getForwarderSeen()).build();
             case PUT_SPACE -> put(row.getPutSpace()).build();
             case DELETE_SPACE -> deleteSpace(row.getDeleteSpace()).build();
@@ -193,9 +198,7 @@ public final class Catalog {
         OptionalInt deleted = spaces.delete(request, step, snapshot);
         deleted.ifPresent(space -> {
             forwarders.keySet().removeIf(forwarder -> SpacePrefix.spaceOf(forwarder) == space);
-            if (level >= Level.SIX) {
-                spaces.planSweep(step);
-            } else {
+            if (level < Level.SIX) {
                 deleteSomeOfDeletedSpaces();
             }
         });
@@ -213,15 +216,6 @@ public final class Catalog {
 
     private Edition nextEdition(@Nullable Edition known, CommonRow row) {
         var edition = nextStored(known).setRow(bare(row));
-        if (known != null && level >= Level.SIX) {
-            edition.setChannelChange(known.channelChange);
-            if (known.shape != null && !known.channel.equals(row.getPut().getChannel())) {
-                edition.getChannelChangeBuilder()
-                        .setFormer(known.channel)
-                        .setFormerSince(known.channelChange.getSerial())
-                        .setSerial(edition.getSerial());
-            }
-        }
         return new Edition(
                 (row.hasRestore() ? edition.setSource(row.getRestore().getBackup()) : edition).build());
     }
@@ -231,6 +225,17 @@ public final class Catalog {
     }
 
     /** The outcome of a put or delete that is not the newest of its name, or may not be. */
+    private FenceResult.@Nullable Builder turnAway(CommonRow row) {
+        Edition live = fences.get(Edition.nameOf(row));
+        List<Edition> deleted = live == null ? deletions.counting(Edition.nameOf(row)) : List.of();
+        return deleted.isEmpty()
+                ? turnAway(live, row)
+                : deleted.stream()
+                        .flatMap(each -> Stream.ofNullable(turnAway(each, row)))
+                        .findFirst()
+                        .orElse(null);
+    }
+
     private FenceResult.@Nullable Builder turnAway(@Nullable Edition known, CommonRow row) {
         FenceRestore restore = row.getRestore();
         if (known == null) {
@@ -261,7 +266,7 @@ public final class Catalog {
             makeRoom(limit);
         }
         Edition known = fences.getOrDefault(name, deletions.get(name));
-        FenceResult.Builder turnedAway = turnAway(known != null ? known : deletions.buried(name), row);
+        FenceResult.Builder turnedAway = turnAway(row);
         if (turnedAway != null) {
             return turnedAway;
         }
@@ -274,7 +279,29 @@ public final class Catalog {
         }
         long added = edition.weight() - (known == null ? 0 : known.weight());
         // The edition that a put replaces keeps its memory until the next checkpoints.
-        boolean grows = added > 0 || (level >= Level.SIX && row.hasPut());
+        return addIfItFits(edition, added, added > 0 || (level >= Level.SIX && row.hasPut()), limit);
+    }
+
+    /** A backup's graves keep their age, and end no fence. */
+    private FenceResult.Builder restore(SpaceGraves graves, BackupId backup, int limit) {
+        if (spaces.isDeletedBy(graves.getSpace(), step)) {
+            return invalid(DELETED_SPACE);
+        }
+        makeRoom(limit);
+        var plot = new Graves.Plot(graves.getSpace(), backup, graves.getGraves().getPairs());
+        StoredGraves lot = Graves.of(
+                List.of(plot), UnsignedLongs.min(snapshot, graves.getGraves().getSnapshot()));
+        if (deletions.has(plot)) {
+            return outcome(Outcome.DUPLICATE, snapshot);
+        } else if (deletions.lacksRoomFor(lot, GrowthLimit.ceilingBytes(limit), snapshot)) {
+            deletions.noteForgotten(lot);
+            return outcome(Outcome.SUPERSEDED, snapshot);
+        }
+        var edition = new Edition(nextStored(null).setGraves(lot).build());
+        return addIfItFits(edition, edition.weight(), true, limit);
+    }
+
+    private FenceResult.Builder addIfItFits(Edition edition, long added, boolean grows, int limit) {
         if ((grows && !GrowthLimit.allowsNewIds(limit))
                 || (added > 0
                         && (weight + deletions.weight() + added) / TABLES_OF_WEIGHT
@@ -333,12 +360,7 @@ public final class Catalog {
     private void makeRoom(int limit) {
         List<Edition> oldest = deletions.makeRoom(GrowthLimit.ceilingBytes(limit), snapshot);
         if (!oldest.isEmpty()) {
-            StoredEdition.Builder graves = nextStored(null).setGraves(Graves.of(oldest));
-            BackupId source = oldest.get(0).source;
-            if (source != null && oldest.stream().allMatch(each -> source.equals(each.source))) {
-                graves.setSource(source);
-            }
-            add(new Edition(graves.build()));
+            add(new Edition(nextStored(null).setGraves(Graves.of(oldest)).build()));
         }
     }
 

@@ -1,10 +1,9 @@
 package io.starling.cluster.ledger.catalog;
 
-import io.starling.api.v1.FenceOp;
+import io.starling.cluster.wire.CommonRow;
 import io.starling.model.FenceRules;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The fences as they were after so many editions, however the catalog goes on. Making it copies one array. */
@@ -21,14 +20,18 @@ public final class CatalogImage {
         return editions.size();
     }
 
-    /** The put of a fence, or a deletion that still counts at this snapshot. */
-    public Optional<FenceOp> lastOp(int slot, long snapshot) {
-        return Optional.ofNullable(editions.get(slot))
-                .filter(edition -> edition.holdsAt(count) && !edition.isGraves())
-                .filter(edition -> edition.shape != null || snapshot - edition.snapshot < FenceRules.DELETION_MICROS)
-                .map(edition -> edition.stored().getRow())
-                .map(row -> row.hasPut()
-                        ? FenceOp.newBuilder().setPut(row.getPut()).build()
-                        : FenceOp.newBuilder().setDelete(row.getDelete()).build());
+    /** The put of a fence, or a deletion or some graves that still count at this snapshot. */
+    public List<CommonRow> rows(int slot, long snapshot) {
+        Edition edition = editions.get(slot);
+        if (edition == null
+                || !edition.holdsAt(count)
+                || (edition.shape == null && snapshot - edition.snapshot >= FenceRules.DELETION_MICROS)) {
+            return List.of();
+        }
+        return edition.isGraves()
+                ? Graves.exported(edition.graves).stream()
+                        .map(graves -> CommonRow.newBuilder().setGraves(graves).build())
+                        .toList()
+                : List.of(edition.stored().getRow());
     }
 }

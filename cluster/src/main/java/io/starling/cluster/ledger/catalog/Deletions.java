@@ -1,15 +1,23 @@
 package io.starling.cluster.ledger.catalog;
 
 import com.google.common.collect.LinkedListMultimap;
+import io.starling.api.v1.BackupId;
 import io.starling.cluster.wire.CatalogHead;
 import io.starling.cluster.wire.StoredEdition;
+import io.starling.cluster.wire.StoredGraves;
 import io.starling.model.FenceRules;
+import io.starling.model.GravePairs;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +29,13 @@ final class Deletions {
     private static final int TABLES_OF_NAMED = 2;
     private static final int TABLES_OF_GRAVES = 4;
     private static final int FEW = 256;
-    private static final int MOST_BURIED_AT_ONCE = 16_384;
 
     private final Editions editions;
 
     // All oldest first.
     private final Map<String, Edition> named = new LinkedHashMap<>();
     private final ArrayDeque<Edition> graves = new ArrayDeque<>();
+    private final Map<Integer, ArrayDeque<Edition>> gravesBySpace = new HashMap<>();
     /** Those that no longer count, but that a table may have yet to meet. */
     private final LinkedListMultimap<String, Edition> lapsed = LinkedListMultimap.create();
 
@@ -61,25 +69,74 @@ final class Deletions {
         return lapsed.get(name);
     }
 
-    /** Stands for the name's last deletion among the graves, with a snapshot that is no earlier. */
-    @Nullable
-    Edition buried(String name) {
-        long hash = Graves.hashOf(name);
-        for (Iterator<Edition> newest = graves.descendingIterator(); newest.hasNext(); ) {
-            Edition next = newest.next();
-            OptionalLong version = Graves.versionIn(next.graves, hash);
-            if (version.isPresent()) {
-                var deletion = StoredEdition.newBuilder().setSnapshot(next.graves.getSnapshot());
-                deletion.getRowBuilder().getDeleteBuilder().setName(name).setVersion(version.getAsLong());
-                return new Edition((next.source == null ? deletion : deletion.setSource(next.source)).build());
+    /**
+     * The deletions that a change of this name must outrank, by falling version. There can be several, since a backup's graves
+     * are taken in without a look at each.
+     */
+    List<Edition> counting(String name) {
+        List<Edition> found = new ArrayList<>();
+        Edition last = named.get(name);
+        if (last != null) {
+            found.add(last);
+        }
+        // The space's own last deletion has outranked all that came before it.
+        long own = last != null && last.source == null ? last.serial : 0;
+        int space = SpacePrefix.spaceOf(name);
+        long hash = GravePairs.hashOf(name);
+        for (Iterator<Edition> newest = lotsOf(space).descendingIterator(); newest.hasNext(); ) {
+            Edition lot = newest.next();
+            if (lot.serial < own) {
+                break;
+            }
+            for (Graves.Plot plot : Graves.plotsOf(lot.graves, space)) {
+                OptionalLong version = new GravePairs(plot.pairs()).versionOf(hash);
+                if (version.isPresent() && (plot.source() != null || own == 0)) {
+                    found.add(standIn(name, version.getAsLong(), lot, plot.source()));
+                    own = plot.source() == null ? lot.serial : own;
+                }
             }
         }
-        return null;
+        found.sort(Comparator.comparingLong(each -> -each.version));
+        return found;
+    }
+
+    /** Its snapshot is no earlier than that at which the catalog got the deletion. */
+    private static Edition standIn(String name, long version, Edition lot, @Nullable BackupId source) {
+        var deletion = StoredEdition.newBuilder().setSnapshot(lot.graves.getSnapshot());
+        deletion.getRowBuilder().getDeleteBuilder().setName(name).setVersion(version);
+        return new Edition(
+                (source == null ? deletion : deletion.setSnapshot(lot.snapshot).setSource(source)).build());
+    }
+
+    /** A plot stays whole through backups and restores. */
+    boolean has(Graves.Plot plot) {
+        return lotsOf(plot.space()).stream()
+                .flatMap(lot -> Graves.plotsOf(lot.graves, plot.space()).stream())
+                .anyMatch(known -> known.pairs().equals(plot.pairs()));
+    }
+
+    private ArrayDeque<Edition> lotsOf(int space) {
+        return gravesBySpace.getOrDefault(space, new ArrayDeque<>(0));
+    }
+
+    /** Whether graves of that age must give way. Takes the most that a table may weigh. */
+    boolean lacksRoomFor(StoredGraves lot, long ceiling, long snapshot) {
+        return gravesWeight / TABLES_OF_GRAVES > ceiling
+                && snapshot - lot.getSnapshot() >= FenceRules.LEAST_DELETION_MICROS;
+    }
+
+    void noteForgotten(StoredGraves lot) {
+        forgotten = Math.max(forgotten, lot.getSnapshot());
     }
 
     void add(Edition edition) {
         if (edition.isGraves()) {
             graves.add(edition);
+            for (int space : Set.copyOf(edition.graves.getSpacesList())) {
+                gravesBySpace
+                        .computeIfAbsent(space, absent -> new ArrayDeque<>())
+                        .add(edition);
+            }
             gravesWeight += edition.weight();
         } else {
             named.put(edition.name, edition);
@@ -102,10 +159,8 @@ final class Deletions {
 
     /** Takes the most that a table may weigh. Returns the deletions that must become graves, of which a step has one lot at most. */
     List<Edition> makeRoom(long ceiling, long snapshot) {
-        while (!graves.isEmpty()
-                && gravesWeight / TABLES_OF_GRAVES > ceiling
-                && snapshot - graves.getFirst().graves.getSnapshot() >= FenceRules.LEAST_DELETION_MICROS) {
-            forgotten = Math.max(forgotten, graves.getFirst().graves.getSnapshot());
+        while (!graves.isEmpty() && lacksRoomFor(graves.getFirst().graves, ceiling, snapshot)) {
+            noteForgotten(graves.getFirst().graves);
             dropOldestGraves();
         }
         if (named.size() < FEW
@@ -114,7 +169,7 @@ final class Deletions {
             return List.of();
         }
         List<Edition> oldest = named.values().stream()
-                .limit(Math.min(MOST_BURIED_AT_ONCE, named.size() / 2))
+                .limit(Math.min(GravePairs.MOST, named.size() / 2))
                 .toList();
         buriedThrough = oldest.get(oldest.size() - 1).serial;
         lapse(snapshot);
@@ -159,6 +214,10 @@ final class Deletions {
 
     private void dropOldestGraves() {
         Edition oldest = graves.removeFirst();
+        for (int space : Set.copyOf(oldest.graves.getSpacesList())) {
+            lotsOf(space).removeFirst();
+            gravesBySpace.computeIfPresent(space, (same, lots) -> lots.isEmpty() ? null : lots);
+        }
         gravesWeight -= oldest.weight();
         gravesAfter = Math.max(gravesAfter, oldest.serial);
         lapsed.put(oldest.name, oldest);

@@ -3,7 +3,6 @@ package io.starling.cluster.ledger.catalog;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.Fence;
-import io.starling.cluster.wire.ChannelChange;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.StoredEdition;
 import io.starling.cluster.wire.StoredGraves;
@@ -32,7 +31,6 @@ public final class Edition {
 
     public final @Nullable LabelFilter filter;
     public final String channel;
-    public final ChannelChange channelChange;
     public final long leaveAfterMicros;
     /** Or {@link ObjectState#NEVER}. */
     public final long dwellMicros;
@@ -65,7 +63,6 @@ public final class Edition {
         row = stored.getRow().toByteArray();
         source = stored.hasSource() ? stored.getSource() : null;
         graves = stored.getGraves();
-        channelChange = stored.getChannelChange();
         name = nameOf(stored.getRow());
         space = SpacePrefix.spaceOf(name);
         version = versionOf(stored.getRow());
@@ -96,13 +93,13 @@ public final class Edition {
         return name.isEmpty();
     }
 
-    /** Stands in for an edition from before its {@link #channelChange}, with only the name and the channel. */
-    public Edition onFormerChannel() {
+    /** Stands in for one that is no longer kept. */
+    public static Edition withOnly(String name, String channel) {
         var former = StoredEdition.newBuilder();
         former.getRowBuilder()
                 .getPutBuilder()
                 .setName(name)
-                .setChannel(channelChange.getFormer())
+                .setChannel(channel)
                 .getCircleBuilder()
                 .setMeters(1);
         return new Edition(former.build());
@@ -122,7 +119,7 @@ public final class Edition {
         return WEIGHT
                 + (shape == null ? 0 : SHAPE_WEIGHT)
                 + (long) WEIGHT_PER_BYTE * row.length
-                + graves.getPairs().size();
+                + Graves.weight(graves);
     }
 
     /** Any thread may call it. */
@@ -136,9 +133,6 @@ public final class Edition {
                     .setRow(CommonRow.parseFrom(row));
             if (isGraves()) {
                 stored.setGraves(graves);
-            }
-            if (channelChange.getSerial() != 0) {
-                stored.setChannelChange(channelChange);
             }
             return (source == null ? stored : stored.setSource(source)).build();
         } catch (InvalidProtocolBufferException e) {

@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,8 +30,8 @@ public final class Spaces {
     /** The step of each deletion. They stay, since a table that is behind has yet to come to it. */
     private final Int2LongLinkedOpenHashMap deletions = new Int2LongLinkedOpenHashMap();
 
-    /** By the step of a deletion, the last that it takes to delete its fences. */
-    private final NavigableMap<Long, Long> sweeps = new TreeMap<>();
+    /** The deleted ones that still have fences. */
+    private final IntOpenHashSet unswept = new IntOpenHashSet();
 
     private final IntOpenHashSet withMaxIds = new IntOpenHashSet();
     private final Map<Integer, Integer> fences = new TreeMap<>();
@@ -61,20 +60,16 @@ public final class Spaces {
         return deletions.getOrDefault(space, Long.MAX_VALUE) <= step;
     }
 
-    /** Whether the step deletes fences of deleted spaces. It then changes the catalog, even without common rows. */
+    /** Whether this step, which the catalog has yet to take, deletes fences of deleted spaces even without common rows. */
     public boolean sweepsAt(long step) {
-        Map.Entry<Long, Long> last = sweeps.lowerEntry(step);
-        return last != null && step <= last.getValue();
+        return !unswept.isEmpty() && unswept.intStream().anyMatch(space -> isDeletedBy(space, step - 1));
     }
 
-    /** Gives the fences of all deleted spaces enough steps after this one. */
-    void planSweep(long step) {
-        long left = fences.entrySet().stream()
-                .filter(each -> deletions.containsKey((int) each.getKey()))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
-        if (left > 0) {
-            sweeps.put(step, step + (left + FENCES_PER_STEP - 1) / FENCES_PER_STEP);
+    private void noteIfUnswept(int space) {
+        if (deletions.containsKey(space) && fences.containsKey(space)) {
+            unswept.add(space);
+        } else {
+            unswept.remove(space);
         }
     }
 
@@ -101,6 +96,7 @@ public final class Spaces {
     void countFences(int space, int more) {
         fences.merge(space, more, Integer::sum);
         fences.remove(space, 0);
+        noteIfUnswept(space);
     }
 
     /** Returns false if there is no room for another. */
@@ -156,6 +152,7 @@ public final class Spaces {
         }
         byName.remove(request.getName());
         deletions.put(known.getNumber(), step);
+        noteIfUnswept(known.getNumber());
         withMaxIds.remove(known.getNumber());
         version = snapshot;
         return OptionalInt.of(known.getNumber());
@@ -163,8 +160,8 @@ public final class Spaces {
 
     StoredSpaces stored() {
         var stored = StoredSpaces.newBuilder().setVersion(version).addAllSpaces(byName.values());
-        deletions.forEach((number, step) -> stored.addDeleted(
-                DeletedSpace.newBuilder().setNumber(number).setStep(step).setLastStep(sweeps.getOrDefault(step, 0L))));
+        deletions.forEach((number, step) ->
+                stored.addDeleted(DeletedSpace.newBuilder().setNumber(number).setStep(step)));
         history.store(stored);
         return stored.build();
     }
@@ -178,9 +175,7 @@ public final class Spaces {
         stored.getSpacesList().forEach(this::add);
         for (DeletedSpace deleted : stored.getDeletedList()) {
             deletions.put(deleted.getNumber(), deleted.getStep());
-            if (deleted.getLastStep() != 0) {
-                sweeps.put(deleted.getStep(), deleted.getLastStep());
-            }
+            noteIfUnswept(deleted.getNumber());
             lastNumber = Math.max(lastNumber, deleted.getNumber());
         }
     }

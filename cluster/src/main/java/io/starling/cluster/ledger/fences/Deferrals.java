@@ -41,6 +41,11 @@ final class Deferrals {
     private final Int2ObjectAVLTreeMap<List<Change>> bySlot = new Int2ObjectAVLTreeMap<>();
     private final Map<ByteString, Shared> labels = new HashMap<>();
     private long weight;
+    private int leaps;
+
+    boolean hasLeaps() {
+        return leaps > 0;
+    }
 
     boolean isEmpty() {
         return weight == 0;
@@ -71,12 +76,15 @@ final class Deferrals {
             labels.put(shared.labels, shared);
         }
         weight += weightOf(before, shared.users++ == 0);
+        leaps += leaptFrom.isPresent() ? 1 : 0;
         bySlot.computeIfAbsent(slot, absent -> new ArrayList<>(1))
                 .add(new Change(moment, new Traits(shared.labels, before.fields()), leaptFrom));
     }
 
     void removeOldest(int slot) {
-        Traits before = bySlot.get(slot).remove(0).before;
+        Change oldest = bySlot.get(slot).remove(0);
+        Traits before = oldest.before;
+        leaps -= oldest.leapt() ? 1 : 0;
         if (of(slot).isEmpty()) {
             bySlot.remove(slot);
         }

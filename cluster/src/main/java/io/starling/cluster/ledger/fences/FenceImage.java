@@ -17,9 +17,10 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** A table's visits as they were at one moment. Right copies give the very same pages. */
+/** A table's visits as they were at one moment. Right copies give the very same pages, but for {@link VisitedFences}. */
 public final class FenceImage {
     public static final int PAGE_SLOTS = 256;
 
@@ -34,6 +35,7 @@ public final class FenceImage {
     private final Visits visits;
     private final Words ahead;
     private final List<FencePage> deferred;
+    private final List<Supplier<FencePage>> visited;
     private final Editions editions;
     /** Where each page of visits begins, and then where the last ends. It is empty until they are needed. */
     private final List<Start> starts = new ArrayList<>();
@@ -41,17 +43,25 @@ public final class FenceImage {
     /** After so many of the slot's visits. */
     private record Start(int slot, int skipped) {}
 
-    FenceImage(FenceHead head, int slots, Visits visits, Words ahead, List<FencePage> deferred, Editions editions) {
+    FenceImage(
+            FenceHead head,
+            int slots,
+            Visits visits,
+            Words ahead,
+            List<FencePage> deferred,
+            List<Supplier<FencePage>> visited,
+            Editions editions) {
         this.head = head;
         this.slots = slots;
         this.visits = visits;
         this.ahead = ahead;
         this.deferred = deferred;
+        this.visited = visited;
         this.editions = editions;
     }
 
     public int pageCount() {
-        return visitPages() + deferred.size();
+        return visitPages() + deferred.size() + visited.size();
     }
 
     private boolean isBlank() {
@@ -76,7 +86,9 @@ public final class FenceImage {
     }
 
     public FencePage page(int number) {
-        if (number >= visitPages()) {
+        if (number >= pageCount() - visited.size()) {
+            return visited.get(number - (pageCount() - visited.size())).get();
+        } else if (number >= visitPages()) {
             return deferred.get(number - visitPages());
         }
         var page = FencePage.newBuilder();

@@ -10,12 +10,12 @@ import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
 import io.starling.cluster.ledger.catalog.Lookahead;
-import io.starling.cluster.wire.ChannelChange;
 import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Course;
 import io.starling.model.geo.Place;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,7 @@ final class Judge {
 
     final Meter meter = new Meter();
     Visits visits = new Visits();
+    final VisitedFences visited = new VisitedFences();
     final StepEvents events = new StepEvents();
     /** A timer may be early, since a report that puts an expiry off leaves it alone. */
     final SlotTimers leaves = new SlotTimers();
@@ -144,9 +145,9 @@ final class Judge {
         for (int visit = visits.first(object.slot), next; visit != Visits.NONE; visit = next) {
             next = visits.next(visit);
             Edition edition = editions.of(visits.fence(visit), seen);
-            if (edition != null && edition.channelChange.getSerial() > metBefore) {
-                ChannelChange change = edition.channelChange;
-                changeChannel(visit, change.getFormerSince() <= metBefore ? edition.onFormerChannel() : null, edition);
+            Optional<Edition> former = visited.former(visits.fence(visit), metBefore, editions, seen);
+            if (former.isPresent()) {
+                changeChannel(visit, former.get(), edition);
             } else if (edition == null || edition.shape == null) {
                 visits.remove(visit);
                 unarmed = true;
@@ -179,22 +180,11 @@ final class Judge {
         }
     }
 
-    /**
-     * Each channel gets whole visits. So this ends one, and begins another that keeps its place and its wait to leave.
-     *
-     * @param last has the visit's channel, if that is known
-     */
-    private void changeChannel(int visit, @Nullable Edition last, Edition edition) {
+    /** Each channel gets whole visits. So this ends one, and begins another that keeps its place and its wait to leave. */
+    private void changeChannel(int visit, Edition last, @Nullable Edition edition) {
         var sighting = new Sighting(object.state, snapshot / 1000);
-        boolean stays = edition.shape != null
-                && object.matches(edition)
-                && (visits.has(visit, Visits.LEAVING)
-                        || object.contains(edition, object.state.lonE7, object.state.latE7))
-                && (object.isInside(edition, snapshot) || leaveDue(visit, edition) > served);
-        if (last != null) {
-            writeLeave(visit, last, Reason.FENCE, sighting);
-        }
-        if (!stays) {
+        writeLeave(visit, last, Reason.FENCE, sighting);
+        if (edition == null || !goesOn(visit, edition)) {
             remove(visit);
             return;
         }
@@ -202,6 +192,14 @@ final class Judge {
         visits.setArrival(visit, visits.snapshot(visit), visits.ordinal(visit), snapshot / 1000, flags);
         write(edition, event(edition, Kind.ENTER, Reason.FENCE, sighting));
         meet(edition);
+    }
+
+    private boolean goesOn(int visit, Edition edition) {
+        return edition.shape != null
+                && object.matches(edition)
+                && (visits.has(visit, Visits.LEAVING)
+                        || object.contains(edition, object.state.lonE7, object.state.latE7))
+                && (object.isInside(edition, snapshot) || leaveDue(visit, edition) > served);
     }
 
     private void meet(Edition edition) {

@@ -105,8 +105,16 @@ public final class TableFences {
 
     /** It must cover this table. */
     public void use(Catalog next) {
+        if (next != catalog) {
+            leaveCatalog();
+        }
         catalog = next;
         judge.editions = next.editions;
+    }
+
+    /** Comes before its catalog forgets editions that it has yet to meet. */
+    public void leaveCatalog() {
+        judge.visited.leaveCatalog(judge, scan.met);
     }
 
     /**
@@ -163,6 +171,9 @@ public final class TableFences {
         judge.events.snapshot = snapshot;
         judge.lookahead.clear();
         judge.exact = next.getLevel() >= Level.SIX;
+        if (judge.exact) {
+            judge.visited.onStep(arrears.deferrals.hasLeaps());
+        }
         judge.served = served;
         judge.downMicros = downMicros;
         chores.onStep(snapshot - last);
@@ -178,9 +189,10 @@ public final class TableFences {
     /** Follows the expiry of marks. The catalog has applied the step's common rows, if it has any. */
     public void beforeRows(long step, boolean hasCommonRows, OptionalInt growthLimit) {
         chores.fireTimers();
-        if (hasCommonRows) {
+        long made = judge.editions.countAt(step, judge.seen);
+        if (hasCommonRows || made > judge.seen) {
             catalogStep = step;
-            judge.seen = judge.editions.countAt(step, judge.seen);
+            judge.seen = made;
             active |= scan.met < judge.seen;
         }
         limit = judge.seen > 0 ? growthLimit.orElse(limit) : limit;
@@ -422,6 +434,7 @@ public final class TableFences {
                 judge.visits.frozen(),
                 scan.ahead.frozen(),
                 arrears.deferrals.save(),
+                judge.visited.pages(judge, scan.met),
                 judge.editions);
     }
 
@@ -443,9 +456,10 @@ public final class TableFences {
         judge.downMicros = downMicros;
         judge.events.lastSnapshot = head.getLastEvent();
         judge.events.hash = head.getEventsHash();
-        var image = new FenceImage(head, fleet.slots(), judge.visits, scan.ahead, List.of(), judge.editions);
+        var image = new FenceImage(head, fleet.slots(), judge.visits, scan.ahead, List.of(), List.of(), judge.editions);
         pages.forEach(image::load);
         arrears.deferrals.load(pages, fleet.slots());
+        judge.visited.keep(pages);
         for (int slot = 0; slot < fleet.slots() && visitCount() > 0; slot++) {
             if (isVisiting(slot) && !hasDeferred(slot)) {
                 arrears.read(slot);

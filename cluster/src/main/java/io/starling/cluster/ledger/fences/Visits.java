@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.fences;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,6 +115,13 @@ final class Visits {
 
     int countOf(int slot) {
         return high(bySlot.get(slot * SLOT_WORDS + COUNT_AND_FIRST));
+    }
+
+    /** Those that have any, in order. */
+    long[] fences() {
+        long[] fences = byFence.keySet().toLongArray();
+        Arrays.sort(fences);
+        return fences;
     }
 
     int countIn(long fence) {

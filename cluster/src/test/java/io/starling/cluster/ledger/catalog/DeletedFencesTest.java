@@ -11,11 +11,16 @@ import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.Step;
+import io.starling.model.GravePairs;
 import io.starling.model.SpacePrefix;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Deletions take bounded memory. A second catalog, which keeps starting again from its image, must give the same outcomes. */
 class DeletedFencesTest {
@@ -63,8 +68,9 @@ class DeletedFencesTest {
         assertThat(restarted.named("pickup-0", 2)).isNull();
     }
 
-    @Test
-    void aSpacesFencesAreDeletedInBoundedSteps() {
+    @ParameterizedTest(name = "a recovery skips {0} steps")
+    @ValueSource(ints = {0, 1000})
+    void aSpacesFencesAreDeletedInBoundedSteps(int skipped) {
         begin();
         apply(CommonRow.newBuilder().setPutSpace(Space.newBuilder().setName("big")));
         int space = steady.spaces.lastNumber();
@@ -76,6 +82,7 @@ class DeletedFencesTest {
         begin();
         apply(CommonRow.newBuilder()
                 .setDeleteSpace(DeleteSpaceRequest.newBuilder().setName("big")));
+        second += skipped;
 
         for (int left = 10_000; left > 0; begin()) {
             assertThat(left - steady.fenceCount()).isLessThanOrEqualTo(1024);
@@ -123,15 +130,105 @@ class DeletedFencesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "crash-23: backups lack buried deletions", withExceptions = AssertionError.class)
+    void aLaterBackupPutsFencesWhoseDeletionsFromTwoBackupsAreBuriedTogether() {
+        for (int ride = 0; ride < 5000; ride++) {
+            begin();
+            apply(delete(ride).setRestore(backup(1 + ride % 2)));
+        }
+        restart();
+
+        assertThat(apply(put(0, 3).setRestore(backup(3)))).isEqualTo(Outcome.APPLIED);
+        assertThat(apply(put(1, 3).setRestore(backup(3)))).isEqualTo(Outcome.APPLIED);
+        assertThat(apply(put(3, 3).setRestore(backup(1)))).isEqualTo(Outcome.SUPERSEDED);
+    }
+
+    @Test
     void aBackupHasEveryDeletionThatStillCounts() {
         ride(100);
-        CatalogImage image = steady.editions.imageAt(steady.editions.count());
+        List<CommonRow> rows = exported();
 
-        assertThat(IntStream.range(0, image.slots())
-                        .filter(slot -> image.lastOp(slot, snapshotAt(second)).isPresent())
-                        .count())
+        assertThat(rows.stream()
+                        .mapToLong(row -> row.hasGraves()
+                                ? new GravePairs(row.getGraves().getGraves().getPairs()).size()
+                                : 1)
+                        .sum())
                 .isEqualTo(100L * RIDES_PER_SECOND);
+    }
+
+    @Test
+    void restoredGravesKeepLatePutsOutOfAnotherSpaceAndTakeTheirMemoryOnce() {
+        ride(100);
+        List<CommonRow> graves =
+                exported().stream().filter(CommonRow::hasGraves).toList();
+        apply(CommonRow.newBuilder().setPutSpace(Space.newBuilder().setName("copy")));
+        int space = steady.spaces.lastNumber();
+
+        for (Outcome expected : List.of(Outcome.APPLIED, Outcome.DUPLICATE)) {
+            for (CommonRow each : graves) {
+                CommonRow.Builder row = each.toBuilder().setRestore(backup(1));
+                row.getGravesBuilder().setSpace(space);
+                assertThat(apply(row)).isEqualTo(expected);
+            }
+            restart();
+        }
+
+        for (int version = 1; version <= 3; version++) {
+            CommonRow.Builder row = put(0, version);
+            row.getPutBuilder().setName(SpacePrefix.name(space, "pickup-0"));
+            assertThat(apply(row)).isEqualTo(version < 3 ? Outcome.SUPERSEDED : Outcome.APPLIED);
+        }
+    }
+
+    @Test
+    void theHighestRestoredDeletionCountsUntilTheSpaceHasOneOfItsOwn() {
+        begin();
+        apply(put(1, 1));
+        apply(delete(0).setRestore(backup(1)));
+        apply(graves(Map.of("pickup-0", 9L, "pickup-1", 9L), 3));
+        apply(graves(Map.of("pickup-0", 4L), 2));
+        restart();
+
+        assertThat(apply(put(0, 8))).isEqualTo(Outcome.SUPERSEDED);
+        assertThat(apply(delete(1))).isEqualTo(Outcome.APPLIED);
+        assertThat(apply(put(1, 3))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void theOldGravesOfALargerClusterDoNotFillThisOne() {
+        second = 2 * HOUR;
+        ride(100);
+        for (int lot = 0; lot < 100; lot++) {
+            String prefix = lot + "-";
+            begin();
+            assertThat(apply(graves(
+                            IntStream.range(0, GravePairs.MOST)
+                                    .boxed()
+                                    .collect(Collectors.toMap(n -> prefix + n, n -> 2L)),
+                            1)))
+                    .isIn(Outcome.APPLIED, Outcome.SUPERSEDED);
+        }
+
+        assertThat(steady.editions.weight()).isLessThan(7 * CEILING);
+    }
+
+    private List<CommonRow> exported() {
+        CatalogImage image = steady.editions.imageAt(steady.editions.count());
+        return IntStream.range(0, image.slots())
+                .boxed()
+                .flatMap(slot -> image.rows(slot, snapshotAt(second)).stream())
+                .toList();
+    }
+
+    private static CommonRow.Builder graves(Map<String, Long> versions, long backup) {
+        var row = CommonRow.newBuilder().setRestore(backup(backup));
+        row.getGravesBuilder().getGravesBuilder().setSnapshot(snapshotAt(0)).setPairs(GravePairs.encode(versions));
+        return row;
+    }
+
+    private static FenceRestore.Builder backup(long snapshot) {
+        var restore = FenceRestore.newBuilder();
+        restore.getBackupBuilder().setOrigin(7).setSnapshot(snapshot);
+        return restore;
     }
 
     private void ride(int seconds) {

@@ -134,6 +134,21 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
+    @ExpectedToFail(value = "loss-6: a backup by 0.6.0 names no former cluster", withExceptions = AssertionError.class)
+    void aLaterBackupEndsACarThoughItDoesNotTellOfTheRecoveryBetweenThem() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        first.write(REMOVAL + 2);
+        first.recoverFrom(first);
+        first.forget();
+        Backup later = first.backup();
+
+        second.restore(new Backup(later.id(), List.of(), later.objects()));
+
+        assertThat(second.object("car").getPlaced()).isFalse();
+    }
+
+    @Test
     void aBackupFromTheLostTimeLeavesTheNextCarWithItsId() {
         second.write();
         first.write(REPORT + 8, REMOVAL + 9);

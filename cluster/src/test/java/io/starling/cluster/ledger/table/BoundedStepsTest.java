@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.common.collect.Lists;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.fences.TableFences;
 import io.starling.cluster.ledger.rows.GrowthLimit;
@@ -31,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every step here is held to the bounds, and is also taken by a copy that keeps starting again from its image. */
 class BoundedStepsTest {
@@ -246,6 +249,60 @@ class BoundedStepsTest {
                 .map(event -> event.getKind() + " " + event.getFence())
                 .containsExactly("LEAVE 0", "LEAVE 1", "ENTER 1");
         assertThat(steady.channels).containsExactly("second", "second", "third");
+    }
+
+    @Test
+    void aRecoveredTableEndsItsVisitsThoughTheCatalogHasForgottenTheirChannels() {
+        assertThatVisitsEndOnTheirChannels(Level.SIX);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an image of level 5 has only the numbers of its fences",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatWasLastSavedBeforeTheUpgrade() {
+        assertThatVisitsEndOnTheirChannels(Level.FIVE);
+    }
+
+    private void assertThatVisitsEndOnTheirChannels(int level) {
+        for (FencedTable copy : List.of(steady, restarted)) {
+            copy.take(copy.after(1).setLevel(level).build(), circles(100, fence -> fence.setChannel("a")), List.of());
+            for (List<Write> some : Lists.partition(numbered(400, "id:'%d' seq:1" + INSIDE), 50)) {
+                copy.take(copy.after(SECOND).setLevel(level).build(), List.of(), some);
+            }
+        }
+        var elsewhere = new FencedTable();
+        for (String channel : List.of("a", "bb", "ccc")) {
+            elsewhere.take(
+                    elsewhere.after(1).build(),
+                    circles(100, fence -> fence.setVersion(channel.length()).setChannel(channel)),
+                    List.of());
+        }
+        elsewhere.take(elsewhere.after(1).build(), deletions(60, ""), List.of());
+        elsewhere.take(elsewhere.after(FenceRules.DELETION_MICROS).build(), deletions(1, "other"), List.of());
+        elsewhere.reload();
+        steady.events.clear();
+        steady.channels.clear();
+        // The second comes before the first has been judged.
+        for (int recovery = 0; recovery < 2; recovery++) {
+            steady.reload();
+            restart();
+            for (FencedTable copy : List.of(steady, restarted)) {
+                copy.catalog = elsewhere.catalog;
+                copy.rows.table.fences.leapTo(
+                        copy.catalog,
+                        copy.catalog.editions.count(),
+                        copy.after(SECOND).build());
+            }
+            pass(1);
+        }
+
+        settle();
+
+        assertThat(IntStream.range(0, steady.events.size())
+                        .mapToObj(index -> steady.events.get(index).getKind() + " " + steady.channels.get(index))
+                        .collect(Collectors.groupingBy(each -> each, Collectors.counting())))
+                .isEqualTo(Map.of("LEAVE a", 400 * 100L, "ENTER ccc", 400 * 40L));
     }
 
     @Test
