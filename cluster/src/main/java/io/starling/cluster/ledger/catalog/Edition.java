@@ -89,6 +89,11 @@ public final class Edition {
         return serial <= count && count < until;
     }
 
+    /** Whether a caller has put it over an earlier one, so that no backup knows of the visits that it begins. */
+    public boolean isOwnChange() {
+        return serial != fence && source == null;
+    }
+
     boolean isGraves() {
         return name.isEmpty();
     }

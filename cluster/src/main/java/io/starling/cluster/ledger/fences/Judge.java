@@ -209,7 +209,7 @@ final class Judge {
         unarmed |= visit != Visits.NONE;
         if (visit == Visits.NONE) {
             if (holds && object.state.expires > edition.snapshot) {
-                enter(edition, Reason.FENCE, snapshot / 1000, Visits.FOUND_INSIDE);
+                enter(edition, Reason.FENCE, snapshot / 1000, exact && edition.isOwnChange() ? 0 : Visits.FOUND_INSIDE);
             }
             return;
         }
@@ -422,11 +422,26 @@ final class Judge {
         unarmed = true;
     }
 
-    /** Begins a visit from a backup with an event, if it holds and the object lacks it. */
-    void reenter(Edition edition, StoredVisit stored) {
-        if (visits.find(object.slot, edition.fence) == Visits.NONE && object.isInside(edition, snapshot)) {
+    /** Ends the object's visit if the backup has a later one that still holds. Returns whether it did. */
+    boolean endBefore(Edition edition, StoredVisit later) {
+        int visit = visits.find(object.slot, edition.fence);
+        boolean ends = visit != Visits.NONE
+                && visits.snapshot(visit) < later.getSnapshot()
+                && visits.enteredMillis(visit) != later.getEntered()
+                && object.isInside(edition, snapshot);
+        if (ends) {
+            leave(visit, edition, Reason.MOVED, new Sighting(object.state, later.getEntered()));
+        }
+        return ends;
+    }
+
+    /** Begins a visit from a backup with an event, if it holds and the object lacks it. Returns whether it did. */
+    boolean reenter(Edition edition, StoredVisit stored) {
+        boolean begins = visits.find(object.slot, edition.fence) == Visits.NONE && object.isInside(edition, snapshot);
+        if (begins) {
             enter(edition, Reason.MOVED, stored.getEntered(), Visits.FOUND_INSIDE);
         }
+        return begins;
     }
 
     /** Sets the object's timers to when they are due. */

@@ -351,12 +351,9 @@ public final class TableFences {
         }
     }
 
-    /**
-     * In place of {@link #afterChange}.
-     *
-     * @param wasHere whether this space may have told of the object's visits. Those that it lacks then begin with an event.
-     */
-    public void afterRestore(int slot, StoredObject stored, boolean wasHere) {
+    /** In place of {@link #afterChange}. */
+    public void afterRestore(int slot, StoredObject stored, Testimony testimony) {
+        boolean wasHere = testimony.wasHere();
         if (active && slot >= 0) {
             arrears.noteMet(slot, judge.seen);
             boolean restored = judge.reread(slot);
@@ -371,11 +368,12 @@ public final class TableFences {
             long exported = Math.max(stored.getExported(), stored.getReported());
             boolean continues = isBounded() && stored.getEarlierVisits() && !restored;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
-                if (restored && wasHere) {
-                    judge.reenter(visit.getKey(), visit.getValue());
-                }
+                boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
+                boolean begun = (ended || (restored && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
                 boolean adds = continues ? judge.object.isInside(visit.getKey(), judge.snapshot) : restored && !wasHere;
-                judge.restore(visit.getKey(), visit.getValue(), adds, exported);
+                if (adds || begun || testimony.dates()) {
+                    judge.restore(visit.getKey(), visit.getValue(), adds, exported);
+                }
             }
             judge.awaitsVisits = isBounded() && stored.getLaterVisits() && (continues || !wasHere);
             judge.judge(false, judge.snapshot / 1000);

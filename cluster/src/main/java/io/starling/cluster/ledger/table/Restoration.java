@@ -5,6 +5,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredObjectOrBuilder;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.catalog.Lineage;
+import io.starling.cluster.ledger.fences.Testimony;
 import io.starling.cluster.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +39,7 @@ final class Restoration {
     /** Whether its reported data give way as a whole, whatever their versions. */
     private final boolean anew;
 
-    /** Whether this space's channels may have told of the object. */
-    private final boolean wasHere;
+    private final Testimony testimony;
 
     /** Works out the result, and changes nothing. The row's id is in the bytes, and has this slot or {@link IdIndex#ABSENT}. */
     Restoration(
@@ -62,7 +62,14 @@ final class Restoration {
                                 ? standing.isOutdated()
                                 : isOfAForgottenReport(bytes)
                                         || ((standing.isNews() || rank.outdates() > 0) && isNewer && isEarlier())));
-        wasHere = mayHaveEnded || !held.equals(Version.NONE);
+        // The first write of an object with very many visits makes its backup known.
+        boolean datesVisits = standing == Standing.KNOWN
+                ? stored.getEarlierVisits() || stored.getRevive()
+                : !mayHaveEnded && (standing.isNews() || rank.outdates() > 0 || !stored.hasBackup());
+        testimony = new Testimony(
+                mayHaveEnded || !held.equals(Version.NONE),
+                datesVisits,
+                anew || (standing == Standing.OWN && rank.outdates() > 0));
 
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));
@@ -126,7 +133,7 @@ final class Restoration {
         }
         table.pages.record(slot).setRestored(restored);
         if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {
-            table.fences.afterRestore(slot, stored, wasHere);
+            table.fences.afterRestore(slot, stored, testimony);
         }
     }
 

@@ -8,6 +8,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.catalog.Lineage;
+import io.starling.cluster.ledger.fences.Testimony;
 import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
@@ -56,7 +57,7 @@ final class RestoreEffects {
         } else {
             merge(table, found, row, bytes, stored, rank);
         }
-        table.fences.afterRestore(table.index.find(bytes, row.idOffset, row.idLength), stored, false);
+        table.fences.afterRestore(table.index.find(bytes, row.idOffset, row.idLength), stored, Testimony.UNORDERED);
     }
 
     private void join(Table table, int found, Row row, byte[] bytes, Restoration restoration) {

@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
-import com.google.common.collect.Lists;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceEvent;

@@ -7,9 +7,12 @@ import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVisit;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -99,6 +102,68 @@ class RestoredBackupsTest {
         assertThat(first.steps.events)
                 .extracting(event -> event.getKind().name())
                 .containsExactly("ENTER", "LEAVE", "ENTER", "LEAVE");
+    }
+
+    @ParameterizedTest(name = "the first visit has outlasted a recovery: {0}")
+    @ValueSource(booleans = {false, true})
+    void aLaterBackupsVisitReplacesOneThatHasEnded(boolean recovered) {
+        first.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        second.take(fences(1), recovered ? List.of(TestTable.parse(REPORT + 1)) : List.of());
+        BackedUpTable.Backup older = first.backup();
+        first.write("id:'car' lon:9 lat:9 seq:2");
+        first.write(REPORT + 3);
+        BackedUpTable.Backup newer = first.backup();
+        if (recovered) {
+            second.recoverFrom(first);
+        }
+        second.steps.events.clear();
+
+        List.of(older, newer, older, newer).forEach(second::restore);
+
+        assertThat(second.object("car").getVisitsList())
+                .isEqualTo(first.object("car").getVisitsList());
+        assertThat(second.steps.events)
+                .extracting(event -> event.getKind().name())
+                .containsExactly("LEAVE", "ENTER");
+    }
+
+    @ParameterizedTest(name = "its id was forgotten in between: {0}")
+    @ValueSource(booleans = {false, true})
+    void aSpacesOwnBackupDoesNotBackdateALaterVisit(boolean forgotten) {
+        first.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        BackedUpTable.Backup backup = first.backup();
+        if (forgotten) {
+            first.write(REMOVAL + 2);
+            first.forget();
+            first.write(REPORT + 3);
+        } else {
+            leaveAndBeFoundAgain(first);
+        }
+        List<StoredVisit> visits = first.object("car").getVisitsList();
+
+        first.restore(backup);
+
+        assertThat(first.object("car").getVisitsList()).hasSize(1).isEqualTo(visits);
+    }
+
+    @Test
+    void noBackupBackdatesAVisitWhoseStartTheSpaceHasSeen() {
+        first.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        BackedUpTable.Backup backup = first.backup();
+        second.take(fences(1), List.of());
+        leaveAndBeFoundAgain(second);
+        List<StoredVisit> visits = second.object("car").getVisitsList();
+
+        second.restore(backup);
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1).isEqualTo(visits);
+    }
+
+    private static void leaveAndBeFoundAgain(BackedUpTable table) {
+        table.write("id:'car' lon:9 lat:9 seq:2");
+        FenceOp.Builder moved = fences(1).get(0).toBuilder();
+        moved.getPutBuilder().setVersion(9).getCircleBuilder().setLon(9).setLat(9);
+        table.take(List.of(moved.build()), List.of());
     }
 
     @Test

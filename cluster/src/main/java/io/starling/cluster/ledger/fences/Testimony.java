@@ -1,0 +1,13 @@
+package io.starling.cluster.ledger.fences;
+
+/**
+ * What a backup's visits of one object count for against the table's.
+ *
+ * @param wasHere this space may have told of the object's visits, so those that it lacks begin with an event
+ * @param dates the table may have missed the start of a visit that it found under way
+ * @param follows the backup has seen what became of the visits that the table had when it was taken
+ */
+public record Testimony(boolean wasHere, boolean dates, boolean follows) {
+    /** Below level 6. */
+    public static final Testimony UNORDERED = new Testimony(false, true, false);
+}
