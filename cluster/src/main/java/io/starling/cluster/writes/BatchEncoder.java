@@ -6,6 +6,7 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Handles;
@@ -27,6 +28,7 @@ final class BatchEncoder {
 
     private final Hints hints;
     private final long seed;
+    private final Level level;
     private final LongSupplier newestSnapshot;
     private final DoubleConsumer handlesCounter;
     private final DoubleConsumer bytesCounter;
@@ -45,6 +47,7 @@ final class BatchEncoder {
     private final long[] checks = new long[Shards.COUNT];
     private long shardsWithHandles;
     private int handles;
+    private long oldestPeriod;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
     private int touched;
@@ -52,6 +55,7 @@ final class BatchEncoder {
     /** Takes the seed with which the rows were packed. */
     BatchEncoder(Env env, long seed, LongSupplier newestSnapshot) {
         this.seed = seed;
+        level = env.level();
         this.newestSnapshot = newestSnapshot;
         hints = new Hints(env.room());
         handlesCounter =
@@ -76,7 +80,10 @@ final class BatchEncoder {
         shardsWithHandles = 0;
         handles = 0;
         long now = newestSnapshot.getAsLong();
-        Masks.forEach(forgetting, shard -> hints.onForgetting(shard, now));
+        oldestPeriod = Long.MAX_VALUE;
+        if (forgetting != 0) {
+            hints.onForgetting(now);
+        }
         var awaited = new AwaitedHints(hints);
         for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
             for (int from = 0; from < pieces.get(i).writes(); from += FETCHED_ROWS) {
@@ -134,6 +141,7 @@ final class BatchEncoder {
                     sheet.set(Columns.ID, first + place, Sheet.ABSENT);
                     check = Handles.extend(check, piece.print(place));
                     handles++;
+                    oldestPeriod = Math.min(oldestPeriod, table.period(hint));
                     if (table.period(hint) <= renewedThrough) {
                         awaited.add(key, end - starts[shard], HintTable.slot(hint));
                     }
@@ -149,7 +157,8 @@ final class BatchEncoder {
     }
 
     private EncodedBatch write(int dearRows, AwaitedHints awaited) {
-        int legendBytes = writer.encode(sheet).legendBytes() + (handles == 0 ? 0 : Long.BYTES);
+        int words = handles == 0 ? 0 : level.current() >= Level.SIX ? 2 : 1;
+        int legendBytes = writer.encode(sheet).legendBytes() + words * Long.BYTES;
         int size = legendBytes + Long.bitCount(shardsWithHandles) * Long.BYTES;
         int[] rows = new int[Shards.COUNT];
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -161,6 +170,9 @@ final class BatchEncoder {
         out.position(writer.writeLegend(bytes, 0));
         if (handles > 0) {
             out.putLong(seed);
+        }
+        if (words == 2) {
+            out.putLong(HintTable.startOf(oldestPeriod));
         }
         var entries = new ByteString[Shards.COUNT];
         for (int shard = 0; shard < Shards.COUNT; shard++) {

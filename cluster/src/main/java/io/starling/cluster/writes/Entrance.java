@@ -5,7 +5,6 @@ import io.starling.api.v1.WriteReply;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Arrival;
-import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.tickets.TicketBook;
@@ -100,7 +99,7 @@ final class Entrance implements Piece.Listener {
             return;
         }
         long failedNanos = env.nanos() - request.givenUpNanos();
-        failures.onRefused(account.get().name(), request, failedNanos - Stamp.LATE_NANOS, failedNanos);
+        failures.onGivenUp(account.get().name(), request, failedNanos);
         takeovers.confirm(onVerdict);
     }
 

@@ -6,8 +6,11 @@ import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.tickets.Owed;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
+import java.util.List;
+import java.util.function.Function;
 
 /** Gives tickets the rows of the live writes that have not applied here. Any thread may call it. */
 final class FailedWrites implements Tickets {
@@ -52,12 +55,34 @@ final class FailedWrites implements Tickets {
         onRefused(voice.book.open(space, triedNanos), space, request, failedNanos);
     }
 
+    /** Its sender gave it up by then. A renewal is also missing if its mark has expired since the first try. */
+    void onGivenUp(String space, Writes request, long failedNanos) {
+        onRefused(space, request, failedNanos - Stamp.LATE_NANOS, failedNanos);
+        if (request.holdingNanos() > request.givenUpNanos() + Stamp.LATE_NANOS) {
+            fail(
+                    voice.book.open(space, env.nanos() - request.holdingNanos()),
+                    space,
+                    request,
+                    failedNanos,
+                    SortedRows::pickMarks);
+        }
+    }
+
     private void onRefused(TicketBook.Entry ticket, String space, Writes request, long failedNanos) {
+        fail(ticket, space, request, failedNanos, rows -> rows.pick(Masks.ALL));
+    }
+
+    private void fail(
+            TicketBook.Entry ticket,
+            String space,
+            Writes request,
+            long failedNanos,
+            Function<SortedRows, List<Owed>> owed) {
         long lapseNanos = failedNanos + TicketBook.LAPSE_NANOS;
         if (voice.book.hasRoom(space, request.bytes())) {
             request.admitOnly(request.count(), request.whyNotAll());
             SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));
-            ticket.fail(rows.pick(Masks.ALL), lapseNanos);
+            ticket.fail(owed.apply(rows), lapseNanos);
             packers.recycle(rows, request.count());
         } else {
             ticket.fail(lapseNanos);

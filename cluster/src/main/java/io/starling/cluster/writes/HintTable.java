@@ -51,6 +51,10 @@ final class HintTable {
         return snapshot >> PERIOD_SHIFT;
     }
 
+    static long startOf(long period) {
+        return period << PERIOD_SHIFT;
+    }
+
     static int slot(int hint) {
         return hint >>> PERIOD_BITS;
     }

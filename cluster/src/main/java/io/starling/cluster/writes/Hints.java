@@ -22,9 +22,11 @@ final class Hints {
 
     private final HintTable[] tables = new HintTable[Shards.COUNT];
 
-    // By shard: the snapshot of its last outcome, and the latest at which a forgotten id may have reported.
+    /** By shard, the snapshot of its last outcome. */
     private final long[] heard = new long[Shards.COUNT];
-    private final long[] forgotten = new long[Shards.COUNT];
+
+    /** The latest snapshot at which a forgotten id may have reported. It holds for all shards, as a batch's oldest handle does. */
+    private long forgotten;
 
     /** How many the last batch awaited, which is about what the next needs room for. */
     int lastAwaited;
@@ -40,18 +42,17 @@ final class Hints {
     /** The shard's hints from this period and from earlier ones are not to be used. */
     long voidThrough(int shard, long nowSnapshot) {
         boolean informed = nowSnapshot - heard[shard] < INFORMED_MICROS;
-        return HintTable.periodOf(
-                Math.max(forgotten[shard], nowSnapshot - (informed ? Handles.LIFE_MICROS : SAFE_MICROS)));
+        return HintTable.periodOf(Math.max(forgotten, nowSnapshot - (informed ? Handles.LIFE_MICROS : SAFE_MICROS)));
     }
 
     /** This gateway is sending a forget, and may send further batches before it has the outcome. */
-    void onForgetting(int shard, long nowSnapshot) {
-        forgotten[shard] = Math.max(forgotten[shard], nowSnapshot - SAFE_MICROS);
+    void onForgetting(long nowSnapshot) {
+        forgotten = Math.max(forgotten, nowSnapshot - SAFE_MICROS);
     }
 
     void onOutcome(int shard, long snapshot, long forgottenThrough) {
         heard[shard] = Math.max(heard[shard], snapshot);
-        forgotten[shard] = Math.max(forgotten[shard], forgottenThrough);
+        forgotten = Math.max(forgotten, forgottenThrough);
     }
 
     long bytes() {

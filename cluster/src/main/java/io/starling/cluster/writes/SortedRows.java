@@ -18,6 +18,7 @@ import io.starling.cluster.tickets.Owed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one piece of a request, and their order by shard. It is filled again for a later request. */
@@ -117,10 +118,18 @@ final class SortedRows {
 
     /** Copies of the rows of some shards. */
     List<Owed> pick(long ofShards) {
+        return pick(place -> Masks.has(ofShards, shards[place]));
+    }
+
+    List<Owed> pickMarks() {
+        return pick(place -> sheet.get(Columns.KIND, place) == Write.Op.MARK_VALUE);
+    }
+
+    private List<Owed> pick(IntPredicate places) {
         List<Owed> picked = new ArrayList<>();
         var whole = new Row();
         for (int row = 0; row < count(); row++) {
-            if (Masks.has(ofShards, shards[order[row]])) {
+            if (places.test(order[row])) {
                 whole.read(sheet, order[row]);
                 picked.add(new Owed(shards[order[row]], whole.spell(sheet.texts())));
             }

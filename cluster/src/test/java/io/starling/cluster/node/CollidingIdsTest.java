@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody can find two ids with one print, so the check of a batch is forged as if they had. */
 class CollidingIdsTest {
@@ -54,9 +53,6 @@ class CollidingIdsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-30: only a 64-bit hash tells an outdated handle",
-            withExceptions = AssertionError.class)
     void aStaleHandleMovesNobodyEvenIfItsCheckPasses() {
         assertThat(nodes.write("a", report(CAR, 2).build())).isEqualTo(REFUSED);
 

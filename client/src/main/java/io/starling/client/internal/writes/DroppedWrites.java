@@ -14,13 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live writes that were given up, and that no later write has made good. No node may have seen them, or only one that nobody
  * hears, so the client must say that results lack them. Like a node's tickets, they lapse when nobody tries them again.
  *
- * <p>The cluster may well have those that were sent, or the tags of a report whose place a later one has made good. Only a node
- * can find that out, so such writes are {@linkplain Handover handed over} to one.
+ * <p>The cluster may well have them: from an earlier attempt, from another sender, or because they change nothing. Only a node
+ * can find that out, so they are {@linkplain Handover handed over} to one, as far as there is room.
  */
 final class DroppedWrites {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -67,6 +68,9 @@ final class DroppedWrites {
     private int tagsBytes;
     private Handover overtaken = new Handover();
     private Handover sent = new Handover();
+    /** An overload drops far more of these, so they have a room of their own. */
+    private Handover unsent = new Handover();
+
     private Handover offered = new Handover();
     private int used;
 
@@ -97,6 +101,7 @@ final class DroppedWrites {
             tagsBytes = 0;
             overtaken = new Handover();
             sent = new Handover();
+            unsent = new Handover();
             offered = new Handover();
         }
         return missing == 0 ? 0 : Math.min(nowNanos - missingSinceNanos + PERIOD_NANOS, PERIODS * PERIOD_NANOS);
@@ -110,9 +115,10 @@ final class DroppedWrites {
     void add(Submission submission, int index, boolean wasSent, long firstTriedNanos, long nowNanos) {
         lapse(nowNanos);
         triedNanos = Math.min(triedNanos(), firstTriedNanos);
-        boolean handsOver = wasSent && sent.hasRoom();
-        if (handsOver) {
-            sent.add(Packing.spelled(submission.sheet(), index), nowNanos);
+        Handover own = wasSent ? sent : unsent;
+        Handover handover = own.hasRoom() ? own : null;
+        if (handover != null) {
+            handover.add(Packing.spelled(submission.sheet(), index), nowNanos);
         }
         missingSinceNanos = missing == 0 ? nowNanos : missingSinceNanos;
         if (index % TOGETHER == 0 && used > 0) {
@@ -121,21 +127,21 @@ final class DroppedWrites {
         int rank = rank(submission.sheet(), index);
         boolean hasFields = submission.sheet().has(Columns.FIELD_NAMES, index);
         if (rank != REPORT || !hasFields) { // Whatever makes good its fields also does its place.
-            addPart(submission, index, rank, tagsOf(submission.sheet(), index), handsOver);
+            addPart(submission, index, rank, tagsOf(submission.sheet(), index), handover);
         }
         if (hasFields) {
-            addPart(submission, index, FIELDS, 0, handsOver);
+            addPart(submission, index, FIELDS, 0, handover);
         }
     }
 
-    private void addPart(Submission submission, int index, int rank, int ownTags, boolean handsOver) {
+    private void addPart(Submission submission, int index, int rank, int ownTags, @Nullable Handover handover) {
         if (4L * used >= 3L * droppedIn.length) {
             makeRoom();
         }
         long key = key(submission, index, rank);
         long seq = submission.sheet().get(Columns.SEQ, index, 0);
-        if (handsOver) {
-            sent.parts.add(new Handover.Part(key, seq));
+        if (handover != null) {
+            handover.parts.add(new Handover.Part(key, seq));
         }
         int slot = find(key);
         int newest = ownTags;
@@ -181,6 +187,9 @@ final class DroppedWrites {
         } else if (offered.writes.isEmpty() && !overtaken.writes.isEmpty()) {
             offered = overtaken;
             overtaken = new Handover();
+        } else if (offered.writes.isEmpty() && !unsent.writes.isEmpty()) {
+            offered = unsent;
+            unsent = new Handover();
         }
         return offered.writes.isEmpty() ? Optional.empty() : Optional.of(offered);
     }

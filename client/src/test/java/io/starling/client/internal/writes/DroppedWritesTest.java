@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,17 @@ class DroppedWritesTest {
         assertThat(dropped.ageNanos(0)).isZero();
     }
 
+    @Test
+    void aWriteThatWasNeverSentIsMissingUntilANodeHasTakenItOver() {
+        drop(writes(Kind.REMOVAL, 3, 5), 0);
+
+        assertThat(dropped.toHandOver())
+                .hasValueSatisfying(some -> assertThat(some.writes).hasSize(3));
+        assertThat(dropped.ageNanos(0)).isPositive();
+        dropped.toHandOver().ifPresent(dropped::onHandedOver);
+        assertThat(dropped.ageNanos(0)).isZero();
+    }
+
     private void drop(Submission writes, long nowNanos) {
         for (int index = 0; index < writes.size(); index++) {
             dropped.add(writes, index, false, nowNanos, nowNanos);
@@ -84,18 +97,22 @@ class DroppedWritesTest {
 
     private static Submission writes(Kind kind, int objects, long seq) {
         var page = new WritePage(objects);
-        byte[] text = {(byte) kind.name().charAt(0)};
+        byte[] text = (kind == Kind.TAGS
+                        ? Tags.newBuilder().addValues("free")
+                        : Write.newBuilder().setMark(Mark.newBuilder().setKey(kind.name())))
+                .build()
+                .toByteArray();
         for (int object = 0; object < objects; object++) {
             int row = page.add(2L * object);
             page.sheet.set(Columns.SEQ, row, seq);
             switch (kind) {
                 case REPORT -> {}
-                case TAGS -> page.sheet.setText(Columns.LIST, row, text, 0, 1);
+                case TAGS -> page.sheet.setText(Columns.LIST, row, text, 0, text.length);
                 case FIELDS -> new FieldSet().write(page.sheet, row);
                 case REMOVAL -> page.sheet.set(Columns.KIND, row, Write.Op.REMOVE_VALUE);
                 case CLAIM, RELEASE -> {
                     page.sheet.set(Columns.KIND, row, WriteRows.OTHER);
-                    page.sheet.setText(Columns.PAYLOAD, row, text, 0, 1);
+                    page.sheet.setText(Columns.PAYLOAD, row, text, 0, text.length);
                 }
             }
             page.complete();

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What it takes to read the entries of one batch, from format 5 on.
  *
  * <pre>
- * this:  a {@link Legend}, and the seed of the prints if any row has a handle
+ * this:  a {@link Legend}, and if any row has a handle the seed of the prints and, from level 6, {@link #confirmedSince}
  * entry: a run of rows as {@link RowWriter} makes them, and their check if any of them has a handle
  * </pre>
  */
@@ -47,6 +47,7 @@ public final class BatchLegend {
     private final ByteString encoded;
     private @Nullable Legend legend;
     private SecretHash prints = NO_PRINTS;
+    private long confirmedSince = Long.MAX_VALUE;
 
     /** If it is damaged, no entry can be read with it. */
     public BatchLegend(ByteString encoded) {
@@ -54,7 +55,10 @@ public final class BatchLegend {
         try {
             Cursor in = new Cursor().open(Bytes.of(encoded));
             Legend read = encoded.isEmpty() ? null : Legend.read(in, COLUMNS);
-            prints = read != null && read.has(Columns.HANDLE) ? new SecretHash(in.fixed64()) : prints;
+            if (read != null && read.has(Columns.HANDLE)) {
+                prints = new SecretHash(in.fixed64());
+                confirmedSince = in.remaining() == Long.BYTES ? in.fixed64() : confirmedSince;
+            }
             legend = in.hasMore() ? null : read;
         } catch (Cursor.Broken broken) {
             legend = null;
@@ -82,6 +86,11 @@ public final class BatchLegend {
     /** See {@link Handles}. */
     public SecretHash prints() {
         return prints;
+    }
+
+    /** A report has applied under each of the batch's handles at this snapshot or later. */
+    public long confirmedSince() {
+        return confirmedSince;
     }
 
     /** Adds an entry's rows to the sheet, and leaves the cursor before the check. Throws {@link Cursor.Broken}. */

@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
  * A <i>handle</i> is an object's slot in its shard, which a report may carry in place of the id. An entry with handles
  * ends in a <i>check</i>. The gateway works that out from the ids that it was sent, and each copy from the ids in those
  * slots. Only if the two agree does the entry apply. So nothing rests on what a gateway remembers.
+ *
+ * <p>From level 6 the entry also fails if the shard has forgotten any id that reported since the batch's oldest handle was
+ * confirmed. So no forgotten id's handle passes, even if two prints collide.
  */
 public final class Handles {
     /** No gateway uses a handle that has not been confirmed for so long. */

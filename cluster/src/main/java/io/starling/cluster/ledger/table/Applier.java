@@ -112,7 +112,7 @@ public final class Applier {
             table.horizon.begin(table.applied > 0, table.snapshot);
             table.unnoted.begin(row, table);
             // Only now, since the entry before it may have freed a slot.
-            if (group.passes(table, from, ends[member], entries.legend(entry).prints(), checks[member])) {
+            if (group.passes(table, from, ends[member], entries.legend(entry), checks[member])) {
                 applyRows(table, from, ends[member]);
             } else {
                 effects.exceptions.stale(ends[member] - from);

@@ -12,6 +12,7 @@ import io.starling.cluster.wire.LabelRecord;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import io.starling.model.Utf8;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -79,6 +80,33 @@ final class LabelSet {
             }
         }
         return gone == 0 ? this : without(gone, expiring ? gone : -1, held ? gone : -1, dated ? gone : -1);
+    }
+
+    /** The {@link RecentExpiries#keyOf} each mark that this snapshot lacks, and that of its holder alone. */
+    long[] expiredAt(long snapshot) {
+        var names = new LongArrayList();
+        var holders = new LongArrayList();
+        long gone = 0;
+        var field = new Fields(bytes, head(TAGS_END), bytes.length);
+        for (int expiries = 0; field.next(); ) {
+            switch (field.number()) {
+                case LabelRecord.MARKS_FIELD_NUMBER ->
+                    names.add(RecentExpiries.hashOf(bytes, field.start(), field.end()));
+                case LabelRecord.MARK_HOLDERS_FIELD_NUMBER ->
+                    holders.add(RecentExpiries.hashOf(bytes, field.start(), field.end()));
+                case LabelRecord.MARK_EXPIRES_FIELD_NUMBER ->
+                    gone |= (field.value() <= snapshot ? 1L : 0) << expiries++;
+                default -> {}
+            }
+        }
+        var keys = new LongArrayList();
+        for (; gone != 0; gone &= gone - 1) {
+            int mark = Long.numberOfTrailingZeros(gone);
+            long holder = mark < holders.size() ? holders.getLong(mark) : RecentExpiries.NO_TEXT;
+            keys.add(RecentExpiries.keyOf(holder, names.getLong(mark)));
+            keys.add(RecentExpiries.keyOf(holder, RecentExpiries.NO_TEXT));
+        }
+        return keys.toLongArray();
     }
 
     /** Takes a set's {@link #bytes} where they lie, since every report may ask. */

@@ -212,7 +212,7 @@ final class MarkEffects {
         boolean held = !names.isEmpty() && labels.heldBy(mark.getHolder()).containsAll(names);
         return held
                 ? labels.renew(names, 0) < expiry(row, table.markClock.timeAt(tried))
-                : table.markExpiry.mayHaveExpiredSince(found, tried);
+                : table.markExpiry.recent.mayHave(found, mark, tried);
     }
 
     private static List<String> renewed(Mark mark, LabelDraft labels) {

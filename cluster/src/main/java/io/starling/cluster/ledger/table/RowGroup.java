@@ -6,6 +6,7 @@ import static io.starling.api.rows.Sheet.textStart;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.SecretHash;
 
@@ -58,7 +59,8 @@ final class RowGroup {
     }
 
     /** Whether the {@link Handles} of these rows stand for the ids that their gateway meant, until all have applied. */
-    boolean passes(Table table, int from, int to, SecretHash prints, long expected) {
+    boolean passes(Table table, int from, int to, BatchLegend legend, long expected) {
+        SecretHash prints = legend.prints();
         long[] handles = sheet.column(Columns.HANDLE);
         Pages pages = table.pages;
         long check = 0;
@@ -74,7 +76,7 @@ final class RowGroup {
                 any = true;
             }
         }
-        return check == expected && !(any && forgets(from, to));
+        return check == expected && !(any && (table.horizon.goneBy() >= legend.confirmedSince() || forgets(from, to)));
     }
 
     private boolean forgets(int from, int to) {

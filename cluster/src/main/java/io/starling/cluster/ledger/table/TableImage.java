@@ -225,7 +225,7 @@ public final class TableImage implements AutoCloseable {
         table.keys.clock.load(head);
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
-        table.markExpiry.onLoaded(table.snapshot);
+        table.markExpiry.recent.onLoaded(table.snapshot);
         table.spaces.onChanged();
         table.markClock = MarkClock.of(head);
         table.clonedFrom = head.getClonedFrom();

@@ -8,6 +8,7 @@ import io.starling.cluster.ledger.rows.Row;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LacksTest {
@@ -95,6 +96,27 @@ class LacksTest {
         assertThat(isMissing(renewal)).as("one that would have saved the claim").isTrue();
         tried = table.table.snapshot + 1;
         assertThat(isMissing(renewal)).as("one that was too late anyway").isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {
+                "holder:'ride', true",
+                "holder:'ride' add:'claimed', true",
+                "holder:'ride' add:'paused', false",
+                "holder:'other', false",
+                "holder:'other' add:'claimed', false"
+            })
+    void anExpiryLeavesOnlyTheRenewalsOfThatMarkMissing(String renewed, boolean missing) {
+        table.write(
+                "id:'car' op:MARK mark{add:'banned' key:'j'}",
+                "id:'car' op:MARK ttl_seconds:1 mark{add:'claimed' holder:'ride' key:'k'}");
+        tried = table.table.snapshot + 1;
+        table.table.reach(tried + 2_000_000, null);
+
+        assertThat(isMissing("id:'car' op:MARK ttl_seconds:9 mark{renew:true %s}".formatted(renewed)))
+                .isEqualTo(missing);
     }
 
     private boolean isMissing(String write) {
