@@ -5,8 +5,10 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -34,6 +36,7 @@ final class Earshot {
     private final Cluster cluster;
     private final World world;
     private final List<Untold> untold = new ArrayList<>();
+    private final Set<String> drained = new HashSet<>();
 
     /** Since when each gateway has been heard without a break, and the Java client through it. */
     private final Map<Gateway, Long> heardNanos = new HashMap<>();
@@ -74,6 +77,10 @@ final class Earshot {
     }
 
     private void look() {
+        cluster.status().getNodesList().stream()
+                .filter(node ->
+                        node.getDrained() && !node.getStopping() && cluster.acceptedDrains.contains(node.getName()))
+                .forEach(node -> drained.add(node.getName()));
         List<Gateway> heard = cluster.gateways().stream()
                 .filter(gateway -> reachesMost(gateway.machine.name(), world.network()::carries))
                 .toList();
@@ -119,18 +126,23 @@ final class Earshot {
         return cluster.knownToClients.contains(node) && world.network().carries(Cluster.CLIENTS, node);
     }
 
-    /** Others may pass a message on. */
+    /** Others may pass a message on. As in the cluster, a drained node counts only where it is reached. */
     private boolean reachesMost(String node, BiPredicate<String, String> leadsTo) {
         List<String> all = cluster.names();
         List<String> reached = new ArrayList<>(runs(node) ? List.of(node) : List.of());
-        for (int i = 0; i < reached.size() && 2 * reached.size() <= all.size(); i++) {
+        for (int i = 0; i < reached.size() && reached.size() < all.size(); i++) {
             for (String next : all) {
                 if (!reached.contains(next) && runs(next) && leadsTo.test(reached.get(i), next)) {
                     reached.add(next);
                 }
             }
         }
-        return 2 * reached.size() > all.size();
+        List<String> others = all.stream()
+                .filter(name -> !reached.contains(name) && !drained.contains(name))
+                .toList();
+        // Then they are the cluster, however many drained nodes this side has.
+        boolean othersAreMost = 2 * others.stream().filter(this::runs).count() > all.size() - drained.size();
+        return reached.size() > others.size() && !othersAreMost;
     }
 
     private boolean runs(String name) {
