@@ -2,6 +2,7 @@ package io.starling.cli.remote;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.state.Configuration;
 import io.starling.model.BadInput;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -34,7 +35,8 @@ public final class DrainCommand implements Callable<Integer> {
 
     @Option(
             names = "--disk-lost",
-            description = "Retire an absent node even if it has the only copy of something, which is then given up.")
+            description =
+                    "Retire an absent node even if it has the only copy of something. Its fence events are given up.")
     boolean diskLost;
 
     @Option(names = "--wait", paramLabel = "SECONDS", description = "How long to wait. Default: ${DEFAULT-VALUE}.")
@@ -46,7 +48,7 @@ public final class DrainCommand implements Callable<Integer> {
             ClusterStatus cluster = ServerOptions.await(
                     undo ? client.undoDrain(node) : diskLost ? client.drainLostDisk(node) : client.drain(node));
             if (cluster.getLostList().stream().anyMatch(NodeStatus::getDrained)) {
-                return retired();
+                return retired(cluster);
             }
             NodeStatus state = find(cluster)
                     .orElseThrow(() -> BadInput.of(
@@ -79,7 +81,7 @@ public final class DrainCommand implements Callable<Integer> {
                 if (member.isEmpty()
                         && cluster.getShardsList().stream()
                                 .noneMatch(shard -> shard.getReplicasList().contains(name))) {
-                    return retired();
+                    return retired(cluster);
                 }
                 state = member.orElse(state);
             }
@@ -88,7 +90,14 @@ public final class DrainCommand implements Callable<Integer> {
         return 0;
     }
 
-    private int retired() {
+    private int retired(ClusterStatus cluster) {
+        for (String problem : cluster.getProblemsList()) {
+            if (problem.startsWith(Configuration.LACKS_SHARDS)) {
+                throw new IllegalStateException(node
+                        + " is absent and retired, but the cluster does not serve, since no drain gives up writes. "
+                        + problem);
+            }
+        }
         System.out.println(
                 node + " is absent and retired: the cluster no longer waits for it. See status for what is left.");
         return 0;

@@ -1,7 +1,9 @@
 package io.starling.cli.remote;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -11,6 +13,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.cluster.state.Configuration;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -45,6 +48,34 @@ class DrainCommandTest {
                 reply.onCompleted();
             }
         };
+
+        assertThat(drain(gateway, "a")).isZero();
+        assertThat(keepers).as("the statuses that it did not wait for").isEmpty();
+    }
+
+    @Test
+    void itFailsIfTheClusterStillWaitsForALostDisksWrites() {
+        String outage = Configuration.LACKS_SHARDS + "32 of the 64 shards.";
+        var gateway = new StarlingGrpc.StarlingImplBase() {
+            @Override
+            public void drain(DrainRequest request, StreamObserver<ClusterStatus> reply) {
+                status(StatusRequest.getDefaultInstance(), reply);
+            }
+
+            @Override
+            public void status(StatusRequest request, StreamObserver<ClusterStatus> reply) {
+                reply.onNext(ClusterStatus.newBuilder()
+                        .addLost(NodeStatus.newBuilder().setName("a").setDrained(true))
+                        .addProblems(outage)
+                        .build());
+                reply.onCompleted();
+            }
+        };
+
+        assertThatThrownBy(() -> drain(gateway, "--disk-lost", "a")).hasMessageContaining(outage);
+    }
+
+    private static int drain(StarlingGrpc.StarlingImplBase gateway, String... words) throws Exception {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         Server server = NettyServerBuilder.forAddress(address)
                 .addService(gateway)
@@ -52,11 +83,9 @@ class DrainCommandTest {
                 .start();
         try {
             var command = new DrainCommand();
-            new CommandLine(command).parseArgs("a", "--timeout", "60", "--server", "127.0.0.1:" + server.getPort());
-
-            assertThat(command.call()).isZero();
-
-            assertThat(keepers).as("the statuses that it did not wait for").isEmpty();
+            String[] options = {"--timeout", "60", "--server", "127.0.0.1:" + server.getPort()};
+            new CommandLine(command).parseArgs(ObjectArrays.concat(words, options, String.class));
+            return command.call();
         } finally {
             server.shutdownNow();
         }

@@ -96,6 +96,9 @@ public final class Inheritance {
                 succession.getFormerList(),
                 succession.getSteps(copy.shard) < 0 ? 0 : copy.snapshot,
                 first.getSnapshot());
+        if (succession.getSteps(copy.shard) < 0 && fences.catalog.editions.count() > 0) {
+            copy.table.fences.noteLostEvents(first.getSnapshot() - 1);
+        }
         copy.step = first.getNumber() - 1;
         copy.take(new KnownStep(outage.build()), fences.catalog, new Applier(null), (batch, exceptions) -> {});
         fences.afterSteps(copy);

@@ -2,11 +2,13 @@ package io.starling.cluster.rescue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.ShardFate;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Absence;
 import io.starling.cluster.wire.CopyRemains;
 import io.starling.cluster.wire.LogRemains;
 import io.starling.cluster.wire.Loss;
@@ -87,9 +89,10 @@ final class Survey {
     static Stream<String> namedBy(LogRemains log) {
         Reconfiguration all = log.getState().getEntry().getReconfiguration();
         return Stream.concat(
-                Stream.concat(
+                Streams.concat(
                                 all.getJoinedList().stream(),
-                                all.getLosses().getLossesList().stream().map(Loss::getNode))
+                                all.getLosses().getLossesList().stream().map(Loss::getNode),
+                                all.getAbsences().getAbsencesList().stream().map(Absence::getNode))
                         .map(Configuration::name),
                 log.getEnd().getRoster().getVotersList().stream().map(Seat::getNode));
     }

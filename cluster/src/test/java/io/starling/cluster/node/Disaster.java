@@ -2,6 +2,7 @@ package io.starling.cluster.node;
 
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
@@ -18,6 +19,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.ShardFate;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
@@ -196,6 +198,21 @@ final class Disaster {
 
     Map<String, Integer> events(String gateway) {
         return events(gateway, "", cursor -> {});
+    }
+
+    /** A reader must hear that the recovery has given shards up, if it has, and then gets the others' events. */
+    Map<String, Integer> eventsLeftBy(RecoverReply recovery, String gateway) {
+        if (recovery.getShardsList().stream().noneMatch(fate -> fate.getLoss() == ShardFate.Loss.ALL)) {
+            return events(gateway);
+        }
+        return events(gateway, cursorPastLoss(gateway, ""), cursor -> {});
+    }
+
+    /** The one that comes with the word that events after this one are lost. */
+    String cursorPastLoss(String gateway, String after) {
+        Throwable gone = catchThrowable(() -> events(gateway, after, cursor -> {}));
+        assertThat(gone).hasMessageContaining("on no member's disk");
+        return gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
     }
 
     /** Exports all, and gives the write by which {@code restore} would put one object back. */

@@ -100,10 +100,8 @@ class LastCopiesTest {
                 .mapToLong(ShardStatus::getIds)
                 .sum();
 
-        Throwable gone = catchThrowable(() -> cluster.events("a"));
+        String onwards = cluster.cursorPastLoss("a", "");
 
-        assertThat(gone).hasMessageContaining("on no member's disk");
-        String onwards = gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
         List<String> cursors = new ArrayList<>();
         assertThat(cluster.events("a", onwards, cursors::add))
                 .isEqualTo(Map.of("ENTER depot", left, "LEAVE depot", left));
@@ -183,6 +181,35 @@ class LastCopiesTest {
                 .sum();
         assertThat(cluster.events(heir, onwards, cursor -> {}))
                 .isEqualTo(Map.of("ENTER depot", kept, "LEAVE depot", kept));
+    }
+
+    @Test
+    void readersForwardersAndTheStatusHearOfAShardThatARecoveryGaveUp() {
+        var forwarder =
+                Forwarder.newBuilder().setName("tolls").setChannel("all").setVersion(1);
+        cluster.events("a", "", forwarder::setCursor);
+        cluster.nodes.ports("a").fences().save(forwarder.build(), result -> {});
+        cluster.move("a", 10);
+        keepers.forEach(keeper -> world.node(keeper).powerLoss());
+        world.runFor(millis(15_000));
+
+        RecoverReply done = cluster.recover("a");
+
+        int left =
+                (int) done.getShardsList().stream().mapToLong(ShardFate::getIds).sum();
+        assertThat(left).isStrictlyBetween(0, CARS);
+        assertThat(cluster.eventsLeftBy(done, "a")).isEqualTo(Map.of("ENTER depot", 2 * left, "LEAVE depot", left));
+        String saved = cluster.nodes
+                .<ForwarderList>ask(cluster.nodes.ports("a").fences()::forwarders)
+                .orElseThrow()
+                .getForwarders(0)
+                .getCursor();
+        assertThat(cluster.events("a", cluster.cursorPastLoss("a", saved), forwarder::setCursor))
+                .isEqualTo(Map.of("ENTER depot", left));
+        assertThat(status().getProblemsList()).anyMatch(problem -> problem.contains("on no member's disk"));
+        cluster.move("a", 10);
+        assertThat(cluster.events("a", forwarder.getCursor(), cursor -> {}))
+                .isEqualTo(Map.of("ENTER depot", CARS - left));
     }
 
     @Test

@@ -121,7 +121,7 @@ class RecoverTest {
                 .isEqualTo(seqs.size());
         cluster.move(gateway, 10);
         cluster.move(gateway, 11);
-        Map<String, Integer> events = cluster.events(gateway);
+        Map<String, Integer> events = cluster.eventsLeftBy(done, gateway);
         assertThat(events.get("LEAVE depot")).isGreaterThan(CARS).isEqualTo(events.get("ENTER depot"));
     }
 
@@ -181,12 +181,16 @@ class RecoverTest {
         cluster.leaveOnly("d");
         cluster.start("e");
 
-        cluster.recover("e");
+        RecoverReply done = cluster.recover("e");
 
         int cars = cluster.seqs("e").size();
-        assertThat(cluster.events("e")).containsEntry("ENTER new", cars).containsEntry("ENTER kept", cars);
+        assertThat(cluster.eventsLeftBy(done, "e"))
+                .containsEntry("ENTER new", cars)
+                .containsEntry("ENTER kept", cars);
         cluster.move("d", 11);
-        assertThat(cluster.events("d")).containsEntry("LEAVE new", cars).containsEntry("LEAVE kept", cars);
+        assertThat(cluster.eventsLeftBy(done, "d"))
+                .containsEntry("LEAVE new", cars)
+                .containsEntry("LEAVE kept", cars);
     }
 
     /** After many rounds, the newer survivor has dropped editions of fences that the older one never met. */
@@ -232,9 +236,9 @@ class RecoverTest {
                 .isEqualTo(alone.stream().map(ShardFate::getIds).toList());
         Map<String, Long> seqs = cluster.seqs("e");
         assertThat(seqs.values()).containsOnly(1L);
-        assertThat(cluster.events("e")).containsEntry("ENTER kept", seqs.size());
+        assertThat(cluster.eventsLeftBy(done, "e")).containsEntry("ENTER kept", seqs.size());
         cluster.move("e", 11);
-        assertThat(cluster.events("e")).containsEntry("LEAVE kept", seqs.size());
+        assertThat(cluster.eventsLeftBy(done, "e")).containsEntry("LEAVE kept", seqs.size());
     }
 
     @Test
@@ -324,7 +328,7 @@ class RecoverTest {
         int cars = (int)
                 feared.getShardsList().stream().mapToLong(ShardFate::getIds).sum();
         assertThat(cluster.seqs("b")).hasSize(cars);
-        assertThat(cluster.events("b")).isEqualTo(Map.of("ENTER depot", cars));
+        assertThat(cluster.eventsLeftBy(done, "b")).isEqualTo(Map.of("ENTER depot", cars));
     }
 
     @Test

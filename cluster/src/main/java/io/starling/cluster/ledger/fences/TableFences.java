@@ -72,6 +72,11 @@ public final class TableFences {
         return judge.events.lastSnapshot;
     }
 
+    /** For an empty table in place of a lost one, which may have made events up to this snapshot. They then show as a gap. */
+    public void noteLostEvents(long through) {
+        judge.events.lastSnapshot = through;
+    }
+
     public int visitCount() {
         return judge.visits.count();
     }

@@ -1,0 +1,22 @@
+# loss-26: readers skipped the events of shards that `recover` gave up
+
+**Found by** the independent test of the operator's tools, run by a model.
+
+**How it showed.** After a plan with `EVERYTHING`, a reader got 506 of 1,000 events, with no 410 and no word in `status`. A forwarder's saved position passed the gap too.
+
+**Cause.** A gap is what a copy lacks before its last event, and an emptied shard had no last event.
+
+**Fix.** If the cluster has ever had a fence, such a shard counts as having made an event just before the recovery. All else follows from [loss-17](bug-loss-17-recover-hides-lost-events.md)'s handling of gaps. No format changes.
+
+**Cost.** Nobody knows which channels lost events. So every reader that starts before the recovery gets the 410, and `status` names the loss, until that time has expired.
+If no ledger folder survives, the fences and forwarders are gone too, and channels simply begin anew.
+
+**Tests.** `LastCopiesTest.readersForwardersAndTheStatusHearOfAShardThatARecoveryGaveUp`. Four tests of `RecoverTest` had read over such a gap. They now demand the 410 first, and then the same events.
+
+## Its leads
+
+| Lead | What came of it |
+|---|---|
+| `drain --disk-lost` of a shard's last keeper exited 0, and the outage went on. | Only `recover` may give up writes, since clients must learn of that by a new id. The command now fails, and says so: `DrainCommandTest.itFailsIfTheClusterStillWaitsForALostDisksWrites`. |
+| `recover` overlooks a node that was absent for long. | It is found if it calls any surviving seed or voter. Otherwise, by reading, it was not. The survey now also asks the absent nodes that the log names: `SurveyTest`. One that nobody remembers, and that knows no survivor, cannot be found. |
+| A restore shuffles members who entered in one snapshot. | They arrived at the same moment, and are listed by shard. An id's shard depends on its space's number, so a restore into another space breaks such ties otherwise. Nothing was changed. |
