@@ -12,6 +12,7 @@
 
   <properties>
     <forkCount>0.25C</forkCount>
+    <argLine>--add-exports=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
   </properties>
 
   <dependencies>

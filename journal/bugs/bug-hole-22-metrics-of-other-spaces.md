@@ -14,4 +14,5 @@ A node learns of the first space with its next poll.
 
 **Tests.** `PublicPortsTest`, which fails with the guess, and `OnlyDefaultTest`.
 
-**Left.** The independent test of this fix, run by a model, cut a node off before the first space was made. It kept showing a reader its own series, though no space's name.
+**What broke this fix.** The independent test of this fix, run by a model, cut a node off before the first space was made. It kept showing a reader its own series, though no space's name.
+A node cannot tell that from an outage, so the leader's word now holds for only 3 s. The cost is that a `read` token sees no figures of the cluster in an outage. `OnlyDefaultTest` failed before.

@@ -18,3 +18,6 @@ The end of a busy link makes results stale for a moment.
 **A connection that stalls alone.** At first the node trusted any gateway that answered its link. Now each question lists the bytes passed on each connection with writes, and the gateway answers with those that it has read.
 A write that is unread after 150 ms becomes a ticket. The list travels in the question's padding, which 0.6.0 echoes, so that release seems to have read all and no level is needed.
 `LostGatewayTest.aWriteCountsThoughOnlyItsOwnConnectionStalls` was expected to fail before.
+
+**A space that the node does not know.** Its ticket is still blind at first. The node now keeps the writes, asks a ledger node for the list of spaces, and then swaps that ticket for one with rows, which a retry ends.
+Asking on a timer would have cost a message from each of a thousand idle nodes. `UnknownSpaceTest` fails without it.

@@ -79,8 +79,8 @@ abstract class WithKafka extends EndToEnd {
         createTopic(new NewTopic("fixes", partitions, (short) 1));
     }
 
-    void createTopic(NewTopic fixes) throws Exception {
-        Uuid id = admin.createTopics(List.of(fixes)).topicId("fixes").get();
+    void createTopic(NewTopic wanted) throws Exception {
+        Uuid id = admin.createTopics(List.of(wanted)).topicId(wanted.name()).get();
         // The broker learns of it a moment later.
         while (admin.listTopics().listings().get().stream().noneMatch(topic -> id.equals(topic.topicId()))) {
             Thread.sleep(10);

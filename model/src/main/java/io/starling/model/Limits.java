@@ -99,5 +99,8 @@ public final class Limits {
     /** An HTTP connection on which no byte moves either way for so long is closed. */
     public static final int IDLE_SECONDS = 300;
 
+    /** A cluster takes so many times the fences, forwarders, sources and event streams of one space, so none can use them up. */
+    public static final int SPACE_SHARES = 2;
+
     private Limits() {}
 }

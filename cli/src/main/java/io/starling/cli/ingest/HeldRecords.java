@@ -53,7 +53,7 @@ final class HeldRecords {
             beforeMedian = 0;
             bytes += Polled.bytesOf(record);
             if (bytes >= mostBytes && rest.hasNext()) {
-                end = after(record);
+                end = Polled.after(record);
                 return end;
             }
         }
@@ -111,7 +111,7 @@ final class HeldRecords {
         from = record.offset() + 1;
         beforeMedian--;
         ids.giveOut(entries.remove(), out.records());
-        out.nextOffsets().put(partition, after(record));
+        out.nextOffsets().put(partition, Polled.after(record));
     }
 
     /** It is of no use afterwards. */
@@ -119,9 +119,5 @@ final class HeldRecords {
         entries.forEach(entry -> ids.giveOut(entry, out.records()));
         out.records().addAll(unmerged);
         out.nextOffsets().put(partition, end);
-    }
-
-    private static OffsetAndMetadata after(ConsumerRecord<?, ?> record) {
-        return new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "");
     }
 }

@@ -9,6 +9,7 @@ import io.starling.client.StarlingClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 
 /**
@@ -47,10 +49,13 @@ public final class Ingest {
     private final StarlingClient client;
     private final Queue<PolledBatch> unsettled = new ArrayDeque<>();
     private final Tally tally;
+    private final Allowance allowance;
     private long unsettledBytes;
+    private long unsettledRecords;
     private long reportedNanos = System.nanoTime();
 
-    private Ingest(Reader reader, BadRecords badRecords, StarlingClient client, Tally tally) {
+    private Ingest(Reader reader, Allowance allowance, BadRecords badRecords, StarlingClient client, Tally tally) {
+        this.allowance = allowance;
         this.tally = tally;
         this.reader = reader;
         this.badRecords = badRecords;
@@ -118,6 +123,7 @@ public final class Ingest {
             canvass.start();
             var holes = new Holes(new Batches(links, leaders, kafka.isolationLevel()));
             var tally = new Tally();
+            var allowance = new Allowance(client, destination.space());
             // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
             for (boolean first = true; ; first = false) {
                 Detour detour = leaders.detour();
@@ -141,9 +147,9 @@ public final class Ingest {
                                 bookmarks,
                                 new TimeOrder(lag))) {
                     new StoredOffsets(topics, bookmarks, destination).checkBeforeJoining();
-                    var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
+                    var ingest = new Ingest(reader, allowance, new BadRecords(producer, kafka.badTopic), client, tally);
                     survey.start();
-                    reader.subscribe(kafka.topics, ingest::finishAll);
+                    reader.subscribe(kafka.topics, ingest.underWay());
                     if (ingest.runUntil(vouching, enough, () -> !Objects.equals(detour, leaders.detour()))) {
                         onCommitted.run();
                         return tally;
@@ -186,40 +192,64 @@ public final class Ingest {
             var batch = new PolledBatch(records, client);
             unsettled.add(batch);
             unsettledBytes += batch.bytes();
+            unsettledRecords += batch.records;
         }
-        finishSettled();
+        finishWhile(() -> true, Duration.ZERO);
+    }
+
+    private Reader.UnderWay underWay() {
+        return new Reader.UnderWay() {
+            @Override
+            public boolean finishWithin(Duration patience) {
+                return finishWhile(() -> true, patience);
+            }
+
+            @Override
+            public boolean makeRoomWithin(Duration patience) {
+                return finishWhile(
+                        () -> unsettledBytes > MOST_UNSETTLED_BYTES || unsettledRecords > allowance.records(),
+                        patience);
+            }
+
+            @Override
+            public long mostAtOnce() {
+                return allowance.records();
+            }
+
+            @Override
+            public void disown(Collection<TopicPartition> partitions) {
+                unsettled.forEach(batch -> batch.nextOffsets.keySet().removeAll(partitions));
+            }
+        };
+    }
+
+    /** Returns false if the time has run out. */
+    private boolean finishWhile(BooleanSupplier needed, Duration patience) {
+        report();
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (!unsettled.isEmpty() && needed.getAsBoolean()) {
+            if (!unsettled.element().settlesWithin(Duration.ofNanos(deadline - System.nanoTime()))) {
+                return false;
+            }
+            finishOldest();
+        }
+        return true;
+    }
+
+    private void report() {
         long now = System.nanoTime();
         if (now - reportedNanos >= REPORT_EVERY.toNanos()) {
             reportedNanos = now;
             LOG.info(tally.inWords());
             if (!unsettled.isEmpty() && unsettled.element().age().compareTo(REPORT_EVERY) > 0) {
-                warnOfWait();
+                LOG.warning("Waiting for the cluster to take the records. `starling status` says why it does not.");
             }
-        }
-    }
-
-    /** It waits only while too many bytes are under way. */
-    private void finishSettled() {
-        while (unsettledBytes > MOST_UNSETTLED_BYTES
-                || (!unsettled.isEmpty() && unsettled.element().settlesWithin(Duration.ZERO))) {
-            finishOldest();
-        }
-    }
-
-    private static void warnOfWait() {
-        LOG.warning("Waiting for the cluster to take the records. `starling status` says why it does not.");
-    }
-
-    private static void await(PolledBatch batch) {
-        while (!batch.settlesWithin(REPORT_EVERY)) {
-            warnOfWait();
         }
     }
 
     /** If this fails the batch stays first, so that no later one can be committed over it. */
     private void finishOldest() {
         PolledBatch batch = unsettled.element();
-        await(batch);
         List<Rejected> rejected = batch.conclude(tally.counts);
         badRecords.setAside(rejected);
         if (!rejected.isEmpty()) {
@@ -227,13 +257,8 @@ public final class Ingest {
             tally.newestRejection = ", such as " + newest.origin() + ": " + newest.cause();
         }
         reader.onDone(batch.nextOffsets);
+        unsettledRecords -= batch.records;
         unsettledBytes -= unsettled.remove().bytes();
-    }
-
-    private void finishAll() {
-        while (!unsettled.isEmpty()) {
-            finishOldest();
-        }
     }
 
     private static final class Tally {

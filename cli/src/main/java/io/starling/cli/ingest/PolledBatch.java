@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The records of one poll, on their way to their outcomes. */
 final class PolledBatch {
     final Map<TopicPartition, OffsetAndMetadata> nextOffsets;
+    final int records;
     private final List<ConsumerRecord<byte[], byte[]>> sent;
     private final List<Rejected> rejected = new ArrayList<>();
     private final CountDownLatch settled = new CountDownLatch(1);
@@ -32,8 +33,9 @@ final class PolledBatch {
 
     PolledBatch(Polled polled, StarlingClient client) {
         nextOffsets = polled.nextOffsets();
-        sent = new ArrayList<>(polled.records().size());
-        List<Write> writes = new ArrayList<>(polled.records().size());
+        records = polled.records().size();
+        sent = new ArrayList<>(records);
+        List<Write> writes = new ArrayList<>(records);
         for (ConsumerRecord<byte[], byte[]> record : polled.records()) {
             bytes += Polled.bytesOf(record);
             try {

@@ -35,6 +35,27 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     private static final Duration LEAVING_PATIENCE = Duration.ofSeconds(1);
     private static final Duration LAST_PATIENCE = Duration.ofMinutes(1);
 
+    /** A group can move no partition, whatever its topic, while one of its members does not poll. */
+    private static final Duration LONGEST_ABSENCE = Duration.ofMillis(500);
+
+    /** The records that were given out, and are not done. */
+    interface UnderWay {
+        /** Returns whether all are done. */
+        boolean finishWithin(Duration patience);
+
+        /** Returns whether more may follow. */
+        default boolean makeRoomWithin(Duration patience) {
+            return true;
+        }
+
+        default long mostAtOnce() {
+            return Long.MAX_VALUE;
+        }
+
+        /** These partitions' records will be read again, so they must never be called done. */
+        default void disown(Collection<TopicPartition> partitions) {}
+    }
+
     private final Consumer<byte[], byte[]> consumer;
     private final List<PollBudget> budgets;
     private final Survey survey;
@@ -49,7 +70,10 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     /** By the listener's calls. Under the newer group protocol, the consumer's own set shrinks some polls later. */
     private final Set<TopicPartition> own = new HashSet<>();
 
-    private Runnable finishAll = () -> {};
+    /** Those whose turn has come, but which were too many for one batch. */
+    private Polled due = new Polled();
+
+    private UnderWay underWay = patience -> true;
     private Layout layout = new Layout(Map.of(), Set.of());
     private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
     private long committedNanos = System.nanoTime();
@@ -76,15 +100,26 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         this.order = order;
     }
 
-    /** @param finishAll returns once every record that was given out is done */
-    void subscribe(List<String> names, Runnable finishAll) {
-        this.finishAll = finishAll;
+    void subscribe(List<String> names, UnderWay underWay) {
+        this.underWay = underWay;
         consumer.subscribe(names, this);
     }
 
     Polled poll(Duration patience) {
         survey.checkDestination();
         commitSoon();
+        if (!(ahead ? underWay.finishWithin(LONGEST_ABSENCE) : underWay.makeRoomWithin(LONGEST_ABSENCE))) {
+            stayInGroup();
+            return new Polled();
+        } else if (due.records().isEmpty()) {
+            due = fetch(patience);
+        } else {
+            stayInGroup();
+        }
+        return due.takeFirst(underWay.mostAtOnce());
+    }
+
+    private Polled fetch(Duration patience) {
         ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
         InvalidOffsetException invalid = null;
         try {
@@ -114,18 +149,20 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     boolean isAtEnd() {
         return !ahead
+                && due.records().isEmpty()
                 && !own.isEmpty()
                 && own.stream().map(consumer::currentLag).allMatch(OptionalLong.of(0)::equals);
     }
 
     void finishAndCommit() {
-        finishAll.run();
+        finishAll();
         commit(LAST_PATIENCE);
         bookmarks.save(partitions.toBookmarks());
     }
 
     /** Waits only briefly for the brokers, since the group's coordinator may be the one that is cut off. */
     void finishBriefly() {
+        finishAll();
         handOver(LEAVING_PATIENCE);
     }
 
@@ -151,7 +188,6 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     @Override
     public void onPartitionsLost(Collection<TopicPartition> lost) {
         if (!ended) {
-            finishAll.run();
             forget(lost);
         }
     }
@@ -168,8 +204,28 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         LOG.warning("Waiting for the brokers: " + failure.getMessage());
     }
 
+    private void finishAll() {
+        while (!underWay.finishWithin(LONGEST_ABSENCE)) {
+            stayInGroup();
+        }
+    }
+
+    /** Polls for no records. */
+    private void stayInGroup() {
+        try {
+            consumer.pause(consumer.assignment());
+            budgets.forEach(PollBudget::renew);
+            if (!consumer.poll(Duration.ZERO).nextOffsets().isEmpty()) {
+                ahead = true;
+            }
+        } catch (InvalidOffsetException | RetriableException leftToTheNextPoll) {
+            ahead = true;
+        }
+    }
+
+    /** What is still under way goes on beside the next reader's copy. Each keeps an object's order. */
     private void handOver(Duration patience) {
-        finishAll.run();
+        var unused = underWay.finishWithin(patience);
         try {
             commit(patience);
         } catch (RetriableException deletedOrAway) {
@@ -178,6 +234,9 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private void forget(Collection<TopicPartition> gone) {
+        ahead |= !due.records().isEmpty();
+        due = new Polled();
+        underWay.disown(gone);
         own.removeAll(gone);
         order.drop(gone);
         partitions.forget(gone);
@@ -211,6 +270,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
                 deleted.forEach((partition, offset) -> from.put(partition, partitions.onCompacted(partition, offset)));
             } while (!deleted.isEmpty());
         } catch (Gap gap) {
+            finishAll();
             handOver(HANDOVER_PATIENCE); // The next run stops too.
             throw gap;
         }
@@ -218,7 +278,10 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     /** Sets the consumer to the first record that is not done, in each partition. */
     private void goBack(@Nullable InvalidOffsetException invalid) {
-        finishAll.run();
+        if (!underWay.finishWithin(LONGEST_ABSENCE)) {
+            ahead = true;
+            return;
+        }
         order.drop(own);
         layout = survey.askLayout();
         partitions.place(own, layout);

@@ -49,7 +49,7 @@ class ReaderTest {
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
         var reader = readerOf(consumer);
-        reader.subscribe(List.of("fixes"), () -> {});
+        reader.subscribe(List.of("fixes"), patience -> true);
         consumer.rebalance(List.of(KEPT, GIVEN_UP));
         reader.poll(Duration.ZERO);
         assertThat(partitions.done()).containsOnlyKeys(KEPT, GIVEN_UP);

@@ -12,6 +12,7 @@ import io.starling.api.v1.RecoverRequest;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ final class AdminCalls implements AdminPort {
     private final Map<Long, String> refusals = new HashMap<>();
     private volatile Duty duty = Duty.SERVING;
     private volatile long cluster;
-    private volatile boolean onlyDefault;
+    private volatile OptionalLong onlyDefaultNanos = OptionalLong.empty();
     private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
@@ -55,12 +57,15 @@ final class AdminCalls implements AdminPort {
     }
 
     void onPoll(Poll poll) {
-        onlyDefault = poll.hasOnlyDefault() ? poll.getOnlyDefault() : onlyDefault;
+        if (poll.hasOnlyDefault()) {
+            onlyDefaultNanos = poll.getOnlyDefault() ? OptionalLong.of(env.nanos()) : OptionalLong.empty();
+        }
     }
 
     @Override
     public boolean hasOnlyDefault() {
-        return onlyDefault;
+        OptionalLong told = onlyDefaultNanos;
+        return told.isPresent() && env.nanos() - told.getAsLong() < SpacePort.TRUST_NANOS;
     }
 
     @Override

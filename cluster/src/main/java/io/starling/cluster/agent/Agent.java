@@ -16,6 +16,7 @@ import io.starling.cluster.env.Platform;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.rescue.RescueFiles;
+import io.starling.cluster.spaces.Broker;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.tickets.Herald;
 import io.starling.cluster.tickets.Voice;
@@ -63,6 +64,7 @@ public final class Agent implements Actor {
     private final SourcesFile sourcesFile;
     private final Acquaintances acquaintances;
     private final Witness witness;
+    private final Broker broker;
     private final Optional<Herald> herald;
     private final Leadership leadership;
     private final Affiliation affiliation;
@@ -127,6 +129,7 @@ public final class Agent implements Actor {
         }
         border.open(affiliation.own(), affiliation.stored() != 0);
         acquaintances = new Acquaintances(env, border, leadership);
+        broker = new Broker(env);
         witness = new Witness(env, acquaintances);
         herald = voice.map(own -> new Herald(env, own, acquaintances));
         levelGauge = env.meters().gauge("level", "The level at which this node runs. `starling upgrade` raises it.");
@@ -171,6 +174,10 @@ public final class Agent implements Actor {
             if (message.getReport().hasQueries()) {
                 env.send(new Address(settings.name(), Address.WRITES), message);
             }
+            return;
+        }
+        if (message.getLedger().hasSpaces()) {
+            broker.onMessage(from.node(), message.getLedger().getSpaces());
             return;
         }
         if (message.hasRescue()) {

@@ -80,7 +80,7 @@ final class EventReader extends Errand implements FencePort.Events {
 
     @Override
     void advance(long nowNanos) {
-        if (reads.timeline.spaces.isDeleted(SpacePrefix.spaceOf(channel))) {
+        if (reads.timeline.spaces.isDeleted(space())) {
             fail("The space has been deleted.");
         } else if (!begun) {
             failure(arrivedNanos, nowNanos).ifPresent(this::fail);
@@ -142,6 +142,10 @@ final class EventReader extends Errand implements FencePort.Events {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             queues.add(new ShardQueue(shard, start));
         }
+    }
+
+    int space() {
+        return SpacePrefix.spaceOf(channel);
     }
 
     boolean seeksOldest() {
@@ -206,7 +210,7 @@ final class EventReader extends Errand implements FencePort.Events {
         waiting = null;
         int bytes = runs.stream().mapToInt(EventRun::bytesLeft).sum();
         reads.sentBytes.accept(bytes);
-        boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), last.through, nowNanos);
+        boolean stale = reads.timeline.isStale(space(), last.through, nowNanos);
         reply.batch().done(new MergedEvents(runs, cursors, start, cursors.text(position), last.through, stale));
     }
 

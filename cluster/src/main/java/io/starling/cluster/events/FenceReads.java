@@ -13,6 +13,7 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.View;
 import io.starling.model.FenceRules;
+import io.starling.model.Limits;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
@@ -99,8 +100,10 @@ public final class FenceReads {
     void start(Errand errand) {
         env.execute(() -> {
             boolean streams = errand instanceof EventReader;
-            if (streams && readers >= FenceRules.READERS) {
-                errand.fail("The node is at its limit of " + FenceRules.READERS + " streams of events. Try another.");
+            if (errand instanceof EventReader reader && readersOf(reader.space()) >= FenceRules.READERS) {
+                errand.fail(atLimit(FenceRules.READERS));
+            } else if (streams && readers >= Limits.SPACE_SHARES * FenceRules.READERS) {
+                errand.fail(atLimit(Limits.SPACE_SHARES * FenceRules.READERS));
             } else if (!streams && errands.size() - readers >= MOST_OTHER_READS) {
                 errand.fail("The node already has " + MOST_OTHER_READS + " reads of fences open. Try again shortly.");
             } else {
@@ -112,6 +115,16 @@ public final class FenceReads {
                 tick.setBy(env.nanos() + TICK_NANOS);
             }
         });
+    }
+
+    private long readersOf(int space) {
+        return errands.values().stream()
+                .filter(each -> each instanceof EventReader reader && reader.space() == space)
+                .count();
+    }
+
+    private static String atLimit(int streams) {
+        return "The node is at its limit of " + streams + " streams of events. Try another.";
     }
 
     long pollNanos() {

@@ -5,11 +5,15 @@ import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A gateway's spaces. Any thread may call it. */
 public interface SpacePort {
     String NOT_CURRENT = "The node has not heard of its cluster's spaces lately. Try again, or try another node.";
+
+    /** A node goes by what it has heard of the spaces for so long. So a change waits no longer for a silent one. */
+    long TRUST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** The ports that reach this space and no other. Empty if the node knows of none by that name. */
     Optional<Ports> find(String name);

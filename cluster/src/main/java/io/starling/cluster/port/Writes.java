@@ -11,6 +11,7 @@ import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,13 @@ public final class Writes {
 
     public static Writes of(WriteRequest request) {
         return new Writes(request.toByteArray(), request.getSerializedSize());
+    }
+
+    /** The same writes in bytes of their own, since a caller may use its buffer again. */
+    public Writes copy() {
+        var copy = new Writes(Arrays.copyOf(bytes, length), length);
+        copy.restricted = restricted;
+        return copy;
     }
 
     /** The request's number, which its reply echoes. */

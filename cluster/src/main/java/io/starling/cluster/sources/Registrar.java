@@ -8,6 +8,7 @@ import io.starling.cluster.wire.SourceRecord;
 import io.starling.cluster.wire.SourceRecord.Phase;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.model.BadInput;
+import io.starling.model.Limits;
 import io.starling.model.RequestIds;
 import io.starling.model.SourceRules;
 import io.starling.model.SpacePrefix;
@@ -98,22 +99,35 @@ final class Registrar {
                 : word.getSnapshot() != 0 && word.getSnapshot() < storedSeen;
     }
 
-    /** Forgets retired sources, those that have been unchanged for longest first. */
+    /** Forgets retired sources, those that have been unchanged for longest first. From level 6 on, a space begins with its own. */
     private void makeRoom(String name, int size) {
         List<SourceRecord> others = new ArrayList<>(registry.all());
         others.removeIf(other -> other.getName().equals(name));
         others.sort(Comparator.comparing(SourceRecord::getPhase).thenComparing(Registrar::lastChange));
+        List<SourceRecord> rivals = others.stream()
+                .filter(other -> !keepsOrder || SpacePrefix.spaceOf(other.getName()) == SpacePrefix.spaceOf(name))
+                .toList();
+        List<SourceRecord> gone = new ArrayList<>(surplus(name, size, rivals, 1));
+        others.removeAll(gone);
+        gone.addAll(surplus(name, size, others, Limits.SPACE_SHARES));
+        forget(gone, keepsOrder);
+    }
+
+    /** Which of the others must go, so that the rest and this source fit into so many spaces' shares. */
+    private static List<SourceRecord> surplus(String name, int size, List<SourceRecord> others, int shares) {
         int parts = size + others.stream().mapToInt(Registrar::sizeOf).sum();
         int forgotten = 0;
-        while (parts > SourceRules.PARTS || others.size() - forgotten >= SourceRules.SOURCES) {
+        while (parts > shares * SourceRules.PARTS || others.size() - forgotten >= shares * SourceRules.SOURCES) {
             if (forgotten == others.size() || others.get(forgotten).getPhase() == Phase.REGISTERED) {
                 throw BadInput.of(
                         "%s would exceed the limit of %d sources with %d parts in all; retire others first",
-                        BadInput.quote(SpacePrefix.plain(name)), SourceRules.SOURCES, SourceRules.PARTS);
+                        BadInput.quote(SpacePrefix.plain(name)),
+                        shares * SourceRules.SOURCES,
+                        shares * SourceRules.PARTS);
             }
             parts -= sizeOf(others.get(forgotten++));
         }
-        forget(others.subList(0, forgotten), keepsOrder);
+        return others.subList(0, forgotten);
     }
 
     void forgetSpace(int space) {

@@ -179,16 +179,16 @@ public final class Watermarks {
             throw BadInput.of(
                     "this cluster has not reached the snapshot %d; send that of a reply, and no clock's time", named);
         }
+        long time = timeOf(word);
+        if (word.getSnapshot() != 0 && !word.getEnd() && time > reply.getSnapshot()) {
+            throw BadInput.of("%d ms have not passed since the snapshot %d", word.getAfterMs(), word.getSnapshot());
+        }
         registrar.take(word);
         SourceRecord record = registrar.registry().named(word.getSource());
         if (word.getRecall()) {
             reply.setRegistered(record.getPhase() == Phase.REGISTERED).putAllBookmarks(record.getBookmarksMap());
         }
         if (word.getSnapshot() != 0 && record.getPhase() == Phase.REGISTERED) {
-            long time = timeOf(word);
-            if (time > reply.getSnapshot()) {
-                throw BadInput.of("%d ms have not passed since the snapshot %d", word.getAfterMs(), word.getSnapshot());
-            }
             partsOf(record).advance(word, time);
         }
     }

@@ -44,6 +44,7 @@ public final class Account {
     private double aheadWrites;
 
     private long aheadNanos;
+    private long rateVersion;
     private volatile @Nullable Refusal lastRefusal;
 
     private record Refusal(String why, long nanos) {}
@@ -87,6 +88,12 @@ public final class Account {
         untoldWrites.addAndGet(admitted);
 
         return admitted;
+    }
+
+    /** So many admitted writes were refused for another reason, and use up none of the rate. */
+    public synchronized void giveBackWrites(int count) {
+        aheadWrites = Math.max(0, aheadWrites - count);
+        untoldWrites.updateAndGet(untold -> Math.max(0, untold - count));
     }
 
     /** Whether its own limit, and not the cluster, is what holds its senders back. */
@@ -144,8 +151,13 @@ public final class Account {
         untoldRefusals.addAndGet(count);
     }
 
-    synchronized void change(Space next) {
-        aheadWrites = next.getWritesPerSecond() == space.getWritesPerSecond() ? aheadWrites : 0;
+    /** Takes the version of the list. What was written under another rate does not count against this one. */
+    synchronized void change(Space next, long version) {
+        if (next.getWritesPerSecond() != space.getWritesPerSecond()) {
+            rateVersion = version;
+            aheadWrites = 0;
+            writes += untoldWrites.getAndSet(0);
+        }
         space = next;
     }
 
@@ -161,8 +173,8 @@ public final class Account {
     }
 
     /** Each gateway may use the whole rate, less what the others have used. So it does not matter where the writes go. */
-    synchronized void onWritesElsewhere(long count, long nowNanos) {
-        if (space.hasWritesPerSecond()) {
+    synchronized void onWritesElsewhere(long count, long theirVersion, long nowNanos) {
+        if (space.hasWritesPerSecond() && theirVersion >= rateVersion) {
             catchUp(space.getWritesPerSecond(), nowNanos);
             aheadWrites += (double) count;
         }

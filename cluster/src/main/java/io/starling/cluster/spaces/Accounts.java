@@ -1,6 +1,7 @@
 package io.starling.cluster.spaces;
 
 import io.starling.api.v1.Space;
+import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.wire.NumberedSpace;
 import io.starling.cluster.wire.SpaceNews;
 import io.starling.model.SpacePrefix;
@@ -12,12 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** The spaces that a gateway knows. The actor of writes changes it, and any thread may read it. */
 public final class Accounts {
-    /** A gateway goes by its list for so long after the ledger has confirmed it. So a change waits no longer for a silent one. */
-    static final long TRUST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     public final Account ofDefault = new Account(
             SpacePrefix.DEFAULT, Space.newBuilder().setName(SpaceRules.DEFAULT).build(), false);
@@ -64,7 +62,7 @@ public final class Accounts {
 
     /** Whether it has every change that has been acknowledged. */
     public boolean isCurrent(long nowNanos) {
-        return ageNanos(nowNanos) < TRUST_NANOS;
+        return ageNanos(nowNanos) < SpacePort.TRUST_NANOS;
     }
 
     long ageNanos(long nowNanos) {
@@ -87,7 +85,7 @@ public final class Accounts {
         for (NumberedSpace each : news.getSpacesList()) {
             Account account = numbered(each.getNumber())
                     .orElseGet(() -> new Account(each.getNumber(), each.getSpace(), firstDeleted < each.getNumber()));
-            account.change(each.getSpace());
+            account.change(each.getSpace(), news.getVersion());
             byName.put(account.name(), account);
             byNumber.put(account.number, account);
         }

@@ -4,6 +4,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.ShardMap;
+import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.LedgerMessage;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a gateway's list of spaces and their counts of ids up with the ledger. The cuts drive it. */
 final class Census {
-    private static final long PERIOD_NANOS = Accounts.TRUST_NANOS / 6;
+    private static final long PERIOD_NANOS = SpacePort.TRUST_NANOS / 6;
 
     /** While something waits. Each ask goes to the next copies, so a silent one costs this long. */
     private static final long HURRIED_NANOS = PERIOD_NANOS / 20;
@@ -54,10 +55,16 @@ final class Census {
     void onCut(Cut cut, boolean awaited) {
         long now = env.nanos();
         boolean hurries =
-                awaited || heardVersion > accounts.version() || accounts.ageNanos(now) > Accounts.TRUST_NANOS / 2;
+                awaited || heardVersion > accounts.version() || accounts.ageNanos(now) > SpacePort.TRUST_NANOS / 2;
         if (cut.getFloor() != 0 && now - askedNanos >= (hurries ? HURRIED_NANOS : PERIOD_NANOS)) {
             barrier = barrier == null ? cut : barrier;
             ask(awaited || heardVersion != 0);
+        }
+    }
+
+    void hurry() {
+        if (env.nanos() - askedNanos >= HURRIED_NANOS) {
+            ask(heardVersion != 0);
         }
     }
 

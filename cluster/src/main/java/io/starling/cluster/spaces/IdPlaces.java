@@ -1,6 +1,9 @@
 package io.starling.cluster.spaces;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.IdCounts;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,6 +26,10 @@ public final class IdPlaces {
         return total.get();
     }
 
+    long held() {
+        return totalHeld;
+    }
+
     /**
      * Holds a place for a row whose id may be new, and returns the row's ceiling. That leaves the shard its share of the other
      * free places, for the rows of other gateways. Returns 0 if there is no place.
@@ -41,6 +48,19 @@ public final class IdPlaces {
     public void release(int shard, int places) {
         held[shard] -= places;
         totalHeld -= places;
+    }
+
+    IdCounts counts() {
+        return IdCounts.newBuilder()
+                .addAllSnapshots(Longs.asList(snapshots))
+                .addAllIds(Ints.asList(ids))
+                .build();
+    }
+
+    void onCounted(IdCounts counts) {
+        for (int shard = 0; shard < counts.getIdsCount(); shard++) {
+            onCounted(shard, counts.getSnapshots(shard), counts.getIds(shard));
+        }
     }
 
     void onCounted(int shard, long snapshot, int count) {

@@ -1,11 +1,10 @@
 package io.starling.cluster.spaces;
 
-import io.starling.cluster.env.Address;
+import com.google.common.collect.Maps;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.GatewayUse;
-import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.SpaceMessage;
 import io.starling.cluster.wire.UseOfSpace;
@@ -13,17 +12,22 @@ import io.starling.cluster.wire.View;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Tells the other gateways what the spaces use here, and counts what they use there. The cuts drive it. */
 final class SharedUse {
-    private static final long PERIOD_NANOS = Accounts.TRUST_NANOS / 3;
+    private static final long PERIOD_NANOS = SpacePort.TRUST_NANOS / 3;
 
     /** A change of what counts towards a limit is told this soon. */
     private static final long LIMITED_NANOS = PERIOD_NANOS / 20;
 
+    /** After this silence on a link, both its ends tell each other by way of the {@link Broker}. */
+    private static final long UNHEARD_NANOS = 5 * PERIOD_NANOS / 4;
+
     private final Env env;
+    private final SpaceMail mail;
     private final Accounts accounts;
     private final SpaceMeters meters;
     private final Map<String, Other> others = new TreeMap<>();
@@ -34,6 +38,13 @@ final class SharedUse {
         final Map<Account, Integer> queries = new LinkedHashMap<>();
         long version;
         long heardNanos;
+        long directNanos;
+        boolean unheard;
+        boolean missesUs;
+
+        Other(long nowNanos) {
+            directNanos = nowNanos;
+        }
 
         void forgetQueries() {
             queries.forEach((account, count) -> account.otherQueries.addAndGet(-count));
@@ -41,7 +52,8 @@ final class SharedUse {
         }
     }
 
-    SharedUse(Env env, Accounts accounts) {
+    SharedUse(Env env, Accounts accounts, SpaceMail mail) {
+        this.mail = mail;
         this.env = env;
         this.accounts = accounts;
         meters = new SpaceMeters(env.meters());
@@ -65,11 +77,14 @@ final class SharedUse {
             }
         });
         others.keySet().retainAll(nodes);
-        nodes.forEach(node -> others.putIfAbsent(node, new Other()));
+        nodes.forEach(node -> others.putIfAbsent(node, new Other(env.nanos())));
     }
 
     void onCut(Cut cut) {
         long now = env.nanos();
+        if (noteUnheard(now)) {
+            tell(account -> true, true);
+        }
         if (now - wholeNanos >= PERIOD_NANOS) {
             tell(account -> true, true);
             takeStock(now);
@@ -86,11 +101,39 @@ final class SharedUse {
         tell(Account::hasUrgentNews, false);
     }
 
-    void onUse(String node, GatewayUse use) {
-        Other other = others.get(node);
+    void onMessage(String sender, SpaceMessage message) {
+        boolean direct = message.getPassedFrom().isEmpty();
+        Other other = others.get(direct ? sender : message.getPassedFrom());
         if (other == null) {
             return;
+        } else if (direct) {
+            other.directNanos = env.nanos();
+            other.unheard = false;
         }
+        onUse(other, message.getUse());
+        boolean missedUs = other.missesUs;
+        other.missesUs = message.getUse().getUnheardList().contains(env.self().node());
+        if (other.missesUs && !missedUs) {
+            tell(account -> true, true);
+        }
+    }
+
+    /** Returns whether a further gateway has fallen silent. */
+    private boolean noteUnheard(long nowNanos) {
+        if (accounts.version() == 0 || !mail.hasBroker()) {
+            return false;
+        }
+        boolean any = false;
+        for (Other other : others.values()) {
+            if (!other.unheard && nowNanos - other.directNanos > UNHEARD_NANOS) {
+                other.unheard = true;
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    private void onUse(Other other, GatewayUse use) {
         other.version = use.getVersion();
         other.heardNanos = env.nanos();
         Map<Account, Integer> queries = new LinkedHashMap<>();
@@ -99,7 +142,7 @@ final class SharedUse {
         }
         for (UseOfSpace each : use.getSpacesList()) {
             accounts.numbered(each.getNumber()).ifPresent(account -> {
-                account.onWritesElsewhere(each.getWrites(), other.heardNanos);
+                account.onWritesElsewhere(each.getWrites(), use.getVersion(), other.heardNanos);
                 count(account, each);
                 queries.put(account, each.getQueries());
             });
@@ -128,12 +171,20 @@ final class SharedUse {
             }
         }
         if (accounts.version() != 0) {
-            SpaceMessage message = SpaceMessage.newBuilder().setUse(use).build();
-            others.keySet()
-                    .forEach(node -> Mail.send(
-                            env,
-                            new Address(node, Address.WRITES),
-                            LedgerMessage.newBuilder().setSpaces(message)));
+            send(use);
+        }
+    }
+
+    /** A link that seems broken gets a message without figures, by which its other end learns when it is back. */
+    private void send(GatewayUse.Builder use) {
+        use.addAllUnheard(Maps.filterValues(others, other -> other.unheard).keySet());
+        var message = SpaceMessage.newBuilder().setUse(use);
+        var probe = SpaceMessage.newBuilder().setUse(use.clearSpaces().clearWhole());
+        Set<String> beyond = Maps.filterValues(others, other -> (other.unheard || other.missesUs) && mail.hasBroker())
+                .keySet();
+        others.keySet().forEach(node -> mail.toGateway(node, beyond.contains(node) ? probe : message));
+        if (!beyond.isEmpty()) {
+            mail.toBroker(message.addAllPassTo(beyond));
         }
     }
 

@@ -8,6 +8,7 @@ import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.SpaceMessage;
 import io.starling.cluster.wire.View;
@@ -16,8 +17,10 @@ import java.util.ArrayDeque;
 /** Drives a gateway's side of the spaces, within the actor of its writes, and answers those who wait for the list. */
 public final class SpaceDesk {
     public final Accounts accounts = new Accounts();
+    public final FillingTurns turns;
 
     private final Env env;
+    private final SpaceMail mail;
     private final Census census;
     private final SharedUse use;
     private final ReadBarrier barrier;
@@ -42,7 +45,9 @@ public final class SpaceDesk {
     public SpaceDesk(Env env, ShardMap shardMap) {
         this.env = env;
         census = new Census(env, shardMap, accounts);
-        use = new SharedUse(env, accounts);
+        mail = new SpaceMail(env);
+        turns = new FillingTurns(env, mail);
+        use = new SharedUse(env, accounts, mail);
         barrier = new ReadBarrier(env);
         deadline = new Timer(env, this::answer);
     }
@@ -66,9 +71,16 @@ public final class SpaceDesk {
 
     public void onView(View view) {
         use.onView(view);
+        turns.onView(view);
     }
 
-    public void onCut(Cut cut) {
+    /** Asks for the list, though this node may get no cuts. */
+    public void wantList() {
+        census.hurry();
+    }
+
+    public void onCut(String leader, Cut cut) {
+        mail.onLeader(leader);
         barrier.onCut(cut);
         answer();
         census.onCut(cut, !readers.isEmpty() && readers.stream().anyMatch(reader -> reader.floor > census.reached()));
@@ -78,7 +90,9 @@ public final class SpaceDesk {
     public void onMessage(Address from, SpaceMessage message) {
         long version = accounts.version();
         if (message.hasUse()) {
-            use.onUse(from.node(), message.getUse());
+            use.onMessage(from.node(), message);
+        } else if (message.hasTurn()) {
+            turns.onTurn(message.getTurn());
         } else {
             census.onNews(from, message.getNews());
         }
@@ -97,13 +111,13 @@ public final class SpaceDesk {
             deadline.cancel();
         } else {
             barrier.want();
-            deadline.setAt(readers.getFirst().arrivedNanos + Accounts.TRUST_NANOS);
+            deadline.setAt(readers.getFirst().arrivedNanos + SpacePort.TRUST_NANOS);
         }
     }
 
     private boolean answer(Reader reader) {
         reader.floor = reader.floor == 0 && barrier.hasPassed(reader.arrivedNanos) ? barrier.floor() : reader.floor;
-        boolean overdue = env.nanos() - reader.arrivedNanos >= Accounts.TRUST_NANOS;
+        boolean overdue = env.nanos() - reader.arrivedNanos >= SpacePort.TRUST_NANOS;
         if (reader.floor != 0 && census.reached() >= reader.floor && (overdue || use.allHave(reader.version))) {
             reader.reply.done(SpaceList.newBuilder()
                     .addAllSpaces(accounts.all().stream().map(Account::describe).toList())

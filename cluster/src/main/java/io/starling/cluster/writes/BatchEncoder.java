@@ -110,6 +110,20 @@ final class BatchEncoder {
         return batch;
     }
 
+    /** How many of the rows would go with their ids, and so might add them. */
+    int rowsWithoutHint(SortedRows piece) {
+        long now = newestSnapshot.getAsLong();
+        int count = 0;
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            HintTable table = hints.of(shard);
+            for (int row = 0; row < piece.count(shard); row++) {
+                int hint = table.find(piece.key(piece.place(shard, row)));
+                count += table.isUsable(hint, hints.voidThrough(shard, now)) ? 0 : 1;
+            }
+        }
+        return count;
+    }
+
     /** The first loop is so tight that its misses overlap. The piece begins at row {@code first} of the sheet. */
     private void findHints(SortedRows piece, int from, int to, int first) {
         int sum = 0;
@@ -136,7 +150,7 @@ final class BatchEncoder {
                 order[end] = first + place;
                 long key = piece.key(place);
                 int hint = found[first + place];
-                if (hint != HintTable.NONE && table.period(hint) > voidThrough) {
+                if (table.isUsable(hint, voidThrough)) {
                     sheet.set(Columns.HANDLE, first + place, HintTable.slot(hint));
                     sheet.set(Columns.ID, first + place, Sheet.ABSENT);
                     check = Handles.extend(check, piece.print(place));

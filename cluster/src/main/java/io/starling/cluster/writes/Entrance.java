@@ -145,6 +145,7 @@ final class Entrance implements Piece.Listener {
             return;
         }
         request.turn().fail();
+        account.giveBackWrites(request.admitted());
         refused.accept(count);
         onRefused(account, request, arrival, triedNanos);
         reply.accept(EncodedReply.refusal(

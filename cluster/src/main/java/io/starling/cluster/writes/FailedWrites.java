@@ -11,13 +11,22 @@ import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
 import java.util.List;
 import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Gives tickets the rows of the live writes that have not applied here. Any thread may call it. */
 final class FailedWrites implements Tickets {
+    private static final int UNPLACED_OVERHEAD_BYTES = 500;
+
     private final Env env;
     private final Voice voice;
     private final Accounts accounts;
     private final Packers packers;
+    private final List<Unplaced> unplaced = new ArrayList<>();
+    private int unplacedBytes;
+
+    /** Writes to a space that this node does not know. Their rows need its number, so their ticket is blind meanwhile. */
+    private record Unplaced(TicketBook.Entry blind, String space, Writes writes, long triedNanos, long failedNanos) {}
 
     FailedWrites(Env env, Voice voice, Accounts accounts, Packers packers) {
         this.env = env;
@@ -45,9 +54,36 @@ final class FailedWrites implements Tickets {
                 accounts.named(space)
                         .ifPresentOrElse(
                                 account -> onRefused(ticket, space, writes.inSpace(account.number), env.nanos()),
-                                this::fail);
+                                () -> {
+                                    fail();
+                                    keep(new Unplaced(ticket, space, writes.copy(), triedNanos, env.nanos()));
+                                });
             }
         };
+    }
+
+    private synchronized void keep(Unplaced lost) {
+        if (voice.book.hasRoom(lost.space, unplacedBytes + bytesOf(lost))) {
+            unplaced.add(lost);
+            unplacedBytes += bytesOf(lost);
+        }
+    }
+
+    /** Gives rows to the tickets whose spaces have become known. Returns whether others still need the list of spaces. */
+    synchronized boolean place() {
+        unplaced.removeIf(lost -> {
+            accounts.named(lost.space).ifPresent(account -> {
+                onRefused(lost.space, lost.writes.inSpace(account.number), lost.triedNanos, lost.failedNanos);
+                lost.blind.close();
+            });
+            return lost.blind.isClosed();
+        });
+        unplacedBytes = unplaced.stream().mapToInt(FailedWrites::bytesOf).sum();
+        return !unplaced.isEmpty();
+    }
+
+    private static int bytesOf(Unplaced lost) {
+        return UNPLACED_OVERHEAD_BYTES + lost.writes.bytes();
     }
 
     /** Not all of the request was let in, so its writes have yet to be checked. */

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.spaces.FillingTurns;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.BatchReceipt;
@@ -35,6 +36,7 @@ final class GatewayLog {
     private final SnapshotTimes times;
     private final DoubleConsumer gatherSeconds;
     private final BatchEncoder encoder;
+    private final FillingTurns turns;
     private final Lane live;
     private final Lane loads;
     private final List<Lane> lanes;
@@ -56,7 +58,15 @@ final class GatewayLog {
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    GatewayLog(CommonRows common, Env env, CopyLinks links, SnapshotTimes times, BatchEncoder encoder, Credit credit) {
+    GatewayLog(
+            CommonRows common,
+            Env env,
+            CopyLinks links,
+            SnapshotTimes times,
+            BatchEncoder encoder,
+            Credit credit,
+            FillingTurns turns) {
+        this.turns = turns;
         this.encoder = encoder;
         this.env = env;
         this.common = common;
@@ -155,9 +165,11 @@ final class GatewayLog {
     void send() {
         for (Lane lane : lanes) {
             while (log != null && lane.maySend() && uncommitted.size() < MOST_UNCOMMITTED && links.haveRoom()) {
-                List<Piece> pieces = lane.take(floorNanos, linksWereFull);
+                List<Piece> pieces = lane.take(floorNanos, linksWereFull, new PlaceGate(env, turns, encoder));
                 if (!pieces.isEmpty()) {
                     post(new OpenBatch(log, ++sent, limit, env.level().current(), lane, pieces, encoder, env.nanos()));
+                } else if (lane.awaitsTurn) {
+                    break;
                 }
             }
         }

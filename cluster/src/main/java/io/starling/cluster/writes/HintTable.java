@@ -63,6 +63,11 @@ final class HintTable {
         return base + (hint & (PERIODS - 1));
     }
 
+    /** Whether it was found, and is from after this period. */
+    boolean isUsable(int hint, long voidThrough) {
+        return hint != NONE && period(hint) > voidThrough;
+    }
+
     int bytes() {
         return cells.length;
     }

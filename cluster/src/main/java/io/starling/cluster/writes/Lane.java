@@ -38,6 +38,9 @@ final class Lane {
     final boolean live;
     final ArrayDeque<Piece> waiting = new ArrayDeque<>();
 
+    /** Whether the gate has held pieces back from the last batch. */
+    boolean awaitsTurn;
+
     private final Credit credit;
     private final Window window = new Window(LEAST_WINDOW);
     private final Pacer hosts = new Pacer(LEAST_WINDOW);
@@ -63,8 +66,9 @@ final class Lane {
      *
      * @param floorNanos results have been called fresh without waiting for what reached this machine before this time
      */
-    List<Piece> take(long floorNanos, boolean onFullLinks) {
+    List<Piece> take(long floorNanos, boolean onFullLinks, PlaceGate gate) {
         List<Piece> pieces = new ArrayList<>();
+        var heldBack = new ArrayDeque<Piece>(0);
         for (int weight = 0, rows = 0; !waiting.isEmpty() && weight < ENOUGH_WEIGHT && rows < ENOUGH_ROWS; ) {
             Piece piece = waiting.removeFirst();
             Optional<String> behindFailure = piece.request.turn.refusal();
@@ -74,6 +78,8 @@ final class Lane {
                 piece.refuse(behindFailure.get());
             } else if (live && piece.request.arrival.earliestNanos() - floorNanos < 0) {
                 piece.refuse("The writes waited while this node was out of touch. Send them again.");
+            } else if (gate.holdsBack(piece)) {
+                heldBack.push(piece);
             } else {
                 pieces.add(piece);
                 piece.request.begun = true;
@@ -84,6 +90,8 @@ final class Lane {
                 break;
             }
         }
+        heldBack.forEach(waiting::addFirst);
+        awaitsTurn = !heldBack.isEmpty();
         return pieces;
     }
 
@@ -118,7 +126,8 @@ final class Lane {
 
     /** Whether only a further cut can let those go that wait. */
     boolean awaitsCut() {
-        return !waiting.isEmpty() && (!hosts.hasRoom(snapshot) || (!window.hasRoom() && !unabsorbed.isEmpty()));
+        return !waiting.isEmpty()
+                && (awaitsTurn || !hosts.hasRoom(snapshot) || (!window.hasRoom() && !unabsorbed.isEmpty()));
     }
 
     /** Refuses what has waited for too long, but not the rest of a request. Call it several times a second. */

@@ -6,6 +6,7 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.tickets.TicketBook;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Some writes that follow each other in a request. They all go into one batch, and share its fate. */
@@ -44,6 +45,9 @@ final class Piece {
 
     /** How many rows the ledger has refused because their space is full or deleted. */
     int refusedForSpace;
+
+    /** When the {@link PlaceGate} first held it back. */
+    OptionalLong awaitsTurnNanos = OptionalLong.empty();
 
     private final EncodedReply outcomes;
     private final Listener listener;

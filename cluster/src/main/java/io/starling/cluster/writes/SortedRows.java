@@ -49,6 +49,7 @@ final class SortedRows {
     /** Its space, if that has {@code maxIds}. */
     private @Nullable Account limited;
 
+    private boolean placeless;
     private long forgettingShards;
     private int dearRows;
     private int firstWrite;
@@ -145,6 +146,11 @@ final class SortedRows {
         limited = account.hasMaxIds() ? account : null;
     }
 
+    /** Whether the next batch gives its new ids no place. */
+    void setPlaceless(boolean next) {
+        placeless = next;
+    }
+
     /** Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Its rows begin there in the batch. */
     void holdPlaces(Sheet batch, int first) {
         if (limited == null || !limited.hasMaxIds()) {
@@ -162,7 +168,7 @@ final class SortedRows {
             // place.
             long ceiling = ceilings[shard];
             if (!sheet.has(BatchLegend.AFTER_SEQ, place) || ceiling == 0) {
-                ceiling = limited.ids.hold(shard, limited.maxIds());
+                ceiling = placeless ? 0 : limited.ids.hold(shard, limited.maxIds());
                 heldPlaces[shard] += ceiling > 0 ? 1 : 0;
                 ceilings[shard] = Math.max(ceilings[shard], ceiling);
             }

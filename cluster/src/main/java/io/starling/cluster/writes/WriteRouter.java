@@ -94,7 +94,8 @@ public final class WriteRouter implements Actor, WritePort {
         entrance = new Entrance(env, limits, lease, packers, requests, voice.book, failures, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
-        log = new GatewayLog(common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
+        log = new GatewayLog(
+                common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit, spaces.turns);
 
         beats = new Beats(env, requests, log, times, sources, voice);
         reads = new LedgerReads(env, shardMap, lease);
@@ -222,6 +223,9 @@ public final class WriteRouter implements Actor, WritePort {
         } else if (env.level().current() < Level.SIX) {
             log.forEachUnanswered(piece -> failures.onStranded(piece, TicketBook.GRACE_NANOS));
         }
+        if (failures.place()) {
+            spaces.wantList();
+        }
         sieve.tick();
         Word word = voice.word(env.nanos());
         debts.tell(env.level().current() < Level.SIX ? word : Word.getDefaultInstance(), voice.isEchoed());
@@ -286,7 +290,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onCut(cut);
         entrance.onCut(cut);
         reads.onCut(cut);
-        spaces.onCut(cut);
+        spaces.onCut(from.node(), cut);
         beats.onNotice(from, notice);
         if (log.awaitsCut()) {
             beats.wantBarrier();
@@ -310,6 +314,9 @@ public final class WriteRouter implements Actor, WritePort {
             sendHeld();
         } else if (message.hasSpaces()) {
             spaces.onMessage(from, message.getSpaces());
+            if (message.getSpaces().hasTurn()) {
+                sendHeld();
+            }
         } else {
             reads.onMessage(from, message);
         }

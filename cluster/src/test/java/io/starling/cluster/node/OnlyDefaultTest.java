@@ -8,7 +8,6 @@ import io.starling.api.v1.Space;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OnlyDefaultTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -37,9 +36,6 @@ class OnlyDefaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hole-22: a node that is cut off believes for ever that there is no other space",
-            withExceptions = AssertionError.class)
     void aNodeThatIsCutOffStopsDenyingOtherSpaces() {
         ALL.forEach(node -> nodes.start(node, ALL));
         nodes.world.runFor(millis(5000));

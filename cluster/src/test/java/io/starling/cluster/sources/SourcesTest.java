@@ -228,6 +228,16 @@ class SourcesTest {
         assertThat(status().getSourcesList()).hasSize(count);
     }
 
+    @Test
+    void aWatermarkFromTheFutureRegistersNothingAndSavesNoBookmark() {
+        VouchReply reply = say(word().setSnapshot(snapshot()).setAfterMs(60_000).putBookmarks(0, "5"));
+        world.runFor(millis(2_000));
+
+        assertThat(reply.getError()).contains("have not passed");
+        assertThat(isStale()).isFalse();
+        assertThat(say(word().setRecall(true)).getBookmarksMap()).isEmpty();
+    }
+
     private Reader settled(Reader reader) {
         world.runFor(millis(500));
         told.clear();

@@ -3,9 +3,12 @@ package io.starling.cluster.spaces;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.port.FencePort;
+import io.starling.model.FenceRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,29 @@ class FencesOfASpaceTest extends ThreeNodes {
 
         assertThat(nodes.status("a").orElseThrow().getFences().getFences()).isEqualTo(1);
         assertThat(nodes.status("a").orElseThrow().getProblemsList()).isEmpty();
+    }
+
+    @Test
+    void aSpaceThatOpensAllTheStreamsOfEventsItCanLeavesAnotherItsFirst() {
+        put(named("couriers"));
+        for (int stream = 0; stream < FenceRules.READERS; stream++) {
+            open("couriers");
+        }
+
+        assertThat(serves(open("couriers"))).isFalse();
+        assertThat(serves(open("default"))).isTrue();
+    }
+
+    private FencePort.Events open(String space) {
+        return in("a", space)
+                .fences()
+                .events(EventsRequest.newBuilder().setChannel("c").build());
+    }
+
+    private boolean serves(FencePort.Events events) {
+        return nodes.<FencePort.EventBatch>ask(
+                        reply -> events.next(new FencePort.EventsReply(reply, reply::unavailable)))
+                .isPresent();
     }
 
     private void putFences(String space, int count) {

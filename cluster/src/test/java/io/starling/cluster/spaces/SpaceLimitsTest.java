@@ -21,12 +21,15 @@ import io.starling.api.v1.Watermark;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.WritePort;
+import io.starling.model.SourceRules;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,6 +148,77 @@ class SpaceLimitsTest extends ThreeNodes {
         world.node("a").powerLoss();
         world.runFor(millis(3_000));
         assertThat(watch("c", "few", 2).errors).containsExactly("", "");
+    }
+
+    @Test
+    void theLimitsHoldBehindABrokenLinkBetweenGateways() {
+        put(named("few").setStandingQueries(2).setWritesPerSecond(1000));
+        List<String> pair = followers();
+        watch(pair.get(0), "few", 2);
+        world.network()
+                .tap((from, to, message) -> List.of(from.node(), to.node()).containsAll(pair) ? null : message);
+        for (int i = 0; i < 10; i++) {
+            assertThat(watch(pair.get(1), "few", 1).errors)
+                    .singleElement()
+                    .asString()
+                    .contains("standingQueries");
+        }
+        var applied = new AtomicLong();
+
+        for (int round = 0; round < 100; round++) {
+            pair.forEach(node -> in(node, "few")
+                    .writes()
+                    .write(reports(0, 100).build(), reply -> applied.addAndGet(100 - refused(reply))));
+            world.runFor(millis(50));
+        }
+
+        assertThat(applied.get()).isBetween(5_500L, 6_500L);
+    }
+
+    @Test
+    void aGatewayThatHasYetToHearOfNewIdsLearnsOfThemWithItsTurn() {
+        put(named("small").setMaxIds(10));
+        world.network()
+                .tap((from, to, message) ->
+                        to.node().equals("b") && message.getLedger().getSpaces().hasNews() ? null : message);
+
+        assertThat(applied(write("a", "small", 0, 8))).isEqualTo(8);
+        assertThat(applied(write("b", "small", 10, 20))).isEqualTo(2);
+    }
+
+    @Test
+    void aGatewayThatGetsNoTurnRefusesOnlyNewIdsAndHoldsUpNoOtherSpace() {
+        put(named("small").setMaxIds(10));
+        write("a", "small", 0, 5);
+        world.network().tap((from, to, message) -> to.slot() == Address.AGENT && message.hasLedger() ? null : message);
+        List<WriteReply> replies = new ArrayList<>();
+
+        in("b", "small").writes().write(reports(4, 6).build(), replies::add);
+        assertThat(applied(write("b", "other", 0, 1))).isOne();
+        assertThat(replies).isEmpty();
+        world.runFor(millis(400));
+
+        assertThat(replies.get(0).getOutcomesList()).containsExactly(Outcome.APPLIED, Outcome.REFUSED);
+        world.network().tap((from, to, message) -> message);
+        assertThat(applied(write("b", "small", 5, 20))).isEqualTo(5);
+    }
+
+    @Test
+    void aSpaceThatTakesAllTheSourcesItCanLeavesAnotherItsFirstAndItsBookmarks() {
+        var word = Watermark.newBuilder().setSource("stopped");
+        word.setSnapshot(vouch(in("a", "default"), word).getSnapshot());
+        vouch(in("a", "default"), word.clone().setEnd(true).putBookmarks(0, "5"));
+
+        for (int source = 0; source < SourceRules.SOURCES; source++) {
+            assertThat(vouch(in("a", "other"), word.setSource("s" + source)).getError())
+                    .isEmpty();
+        }
+
+        assertThat(vouch(in("a", "other"), word.setSource("next")).getError()).contains("limit");
+        assertThat(vouch(in("a", "default"), word).getError()).isEmpty();
+        assertThat(vouch(in("a", "default"), word.clear().setSource("stopped").setRecall(true))
+                        .getBookmarksMap())
+                .containsEntry(0, "5");
     }
 
     @ParameterizedTest
@@ -291,6 +365,15 @@ class SpaceLimitsTest extends ThreeNodes {
 
     private static long applied(WriteReply reply) {
         return reply.getOutcomesList().stream().filter(Outcome.APPLIED::equals).count();
+    }
+
+    private static int refused(WriteReply reply) {
+        return Collections.frequency(reply.getOutcomesList(), Outcome.REFUSED);
+    }
+
+    private List<String> followers() {
+        String leader = nodes.status("a").orElseThrow().getLeader();
+        return NODES.stream().filter(node -> !node.equals(leader)).toList();
     }
 
     private Answer query(String node, String space) {

@@ -17,7 +17,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a space other than {@code default} must take, refuse and call stale. */
 class WritesToASpaceTest extends ThreeNodes {
@@ -49,9 +48,17 @@ class WritesToASpaceTest extends ThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-27: the writes that an outage refuses count against the rate once it is over",
-            withExceptions = AssertionError.class)
+    void writesFromBeforeANewRateDoNotCountAgainstIt() {
+        put(named(SPACE));
+        NODES.forEach(node -> write(node, reports(0, 3_000)));
+
+        put(named(SPACE).setWritesPerSecond(100));
+        world.runFor(millis(1_500));
+
+        assertThat(NODES).map(node -> write(node, reports(0, 1)).getReason()).containsOnly("");
+    }
+
+    @Test
     void aSpaceWithinItsRateIsServedAfterAnOutage() {
         put(named(SPACE).setWritesPerSecond(100));
         NODES.forEach(node -> world.network().isolate(List.of(node)));
@@ -67,9 +74,6 @@ class WritesToASpaceTest extends ThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "other-22: each gateway gives a small space all of its maxIds",
-            withExceptions = AssertionError.class)
     void gatewaysThatFillASmallSpaceAtOncePassItsIdsByHalfAtMost() {
         put(named(SPACE).setMaxIds(10));
         List<Outcome> outcomes = new ArrayList<>();

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.starling.server.api.watch.WatchStream;
+import io.starling.server.net.AckTimeout;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -27,8 +28,12 @@ final class StreamOpenings extends ChannelInboundHandlerAdapter {
         if (in.readableBytes() < POST.length()) {
             return false;
         }
-        String start = in.toString(in.readerIndex(), POST.length(), StandardCharsets.ISO_8859_1);
+        String start = startOf(in);
         return start.equals(POST) || start.equals(POST_WITH_PARAMETERS) || start.startsWith(GET);
+    }
+
+    private static String startOf(ByteBuf in) {
+        return in.toString(in.readerIndex(), POST.length(), StandardCharsets.ISO_8859_1);
     }
 
     @Override
@@ -36,6 +41,9 @@ final class StreamOpenings extends ChannelInboundHandlerAdapter {
         if (startsWithOne((ByteBuf) bytes) && gateway.isOpen()) {
             context.channel().config().setOption(ChannelOption.SO_SNDBUF, WatchStream.SOCKET_BYTES);
             gateway.config().setOption(ChannelOption.SO_RCVBUF, WatchStream.SOCKET_BYTES);
+            if (!startOf((ByteBuf) bytes).startsWith(GET)) { // A WebSocket gets pings.
+                AckTimeout.set(context.channel());
+            }
         }
         context.fireChannelRead(bytes);
     }

@@ -27,9 +27,6 @@ public final class Batch {
     /** The gateway that failed all of the last attempt, or empty. */
     String failedAt = "";
 
-    /** Whether a gateway answered the last attempt. */
-    boolean failedByReply;
-
     long notBeforeNanos;
 
     /** How long it has waited for credit. */

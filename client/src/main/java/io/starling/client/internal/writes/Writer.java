@@ -343,9 +343,9 @@ public final class Writer implements WriteLinks.Listener {
         return Math.max(0, now - Math.max(heldSinceNanos, sinceNanos));
     }
 
-    /** A job's writes share the link, so while others get through, one that had no reply has only awaited its turn. */
+    /** A job's writes share the link and the rate, so while others get through, one has only awaited its turn. */
     private void excuseWait(Batch batch) {
-        if (stopsAtFailure && !batch.failedByReply) {
+        if (stopsAtFailure && !batch.findsNoRoom) {
             batch.startNanos = Math.max(batch.startNanos, progressNanos);
         }
     }
@@ -389,7 +389,6 @@ public final class Writer implements WriteLinks.Listener {
     @Override
     public void onReply(Batch batch, WriteReply reply, boolean atOnce) {
         Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
-        retry.failedByReply = true;
         // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
         retry.laterMayFit = reply.getLaterMayFit();
@@ -498,7 +497,6 @@ public final class Writer implements WriteLinks.Listener {
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
     private void giveUp(Batch batch, String reason, long now) {
         Batch rest = batch.successor(batch.failures, batch.reason);
-        rest.failedByReply = batch.failedByReply;
         rest.findsNoRoom = batch.findsNoRoom;
         rest.laterMayFit = batch.laterMayFit;
         WriteDetail cause = error(reason);

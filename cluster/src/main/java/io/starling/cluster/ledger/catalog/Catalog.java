@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.UnsignedLongs;
 import io.starling.api.v1.BackupId;
@@ -23,6 +24,7 @@ import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.StoredEdition;
 import io.starling.cluster.wire.StoredGraves;
 import io.starling.model.FenceRules;
+import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
 import java.util.Collection;
@@ -47,12 +49,16 @@ public final class Catalog {
     /** The fences may weigh as much as so many tables may. */
     private static final int TABLES_OF_WEIGHT = Shards.COUNT / 2;
 
+    /** From level 6 on, other spaces' fences have so many tables' room that one space cannot take. */
+    private static final int SPARE_TABLES = TABLES_OF_WEIGHT / 4;
+
     public final Editions editions;
     public final Spaces spaces = new Spaces();
 
     private final NavigableMap<String, Edition> fences = new TreeMap<>(Catalog::byUtf8);
     private final Deletions deletions;
     private final Map<String, ForwarderCursor> forwarders = new TreeMap<>();
+    private final Map<Integer, Long> weightBySpace = new TreeMap<>();
     private final Overlaps overlaps = new Overlaps();
     private long step;
     private long snapshot;
@@ -270,8 +276,9 @@ public final class Catalog {
         if (turnedAway != null) {
             return turnedAway;
         }
-        if (row.hasPut() && fences.size() >= FenceRules.FENCES && !fences.containsKey(name)) {
-            return invalid("A cluster has at most " + FenceRules.FENCES + " fences. Delete some first.");
+        int own = spaces.fences().getOrDefault(SpacePrefix.spaceOf(name), 0);
+        if (row.hasPut() && !hasRoom(own, fences.size(), FenceRules.FENCES) && !fences.containsKey(name)) {
+            return invalid(limitInWords(FenceRules.FENCES, "fences") + " Delete some first.");
         }
         Edition edition = nextEdition(known, row);
         if (level >= Level.SIX && !overlaps.allow(known, edition)) {
@@ -303,9 +310,7 @@ public final class Catalog {
 
     private FenceResult.Builder addIfItFits(Edition edition, long added, boolean grows, int limit) {
         if ((grows && !GrowthLimit.allowsNewIds(limit))
-                || (added > 0
-                        && (weight + deletions.weight() + added) / TABLES_OF_WEIGHT
-                                > GrowthLimit.ceilingBytes(limit))) {
+                || (added > 0 && ceilingFor(edition.space, added) > GrowthLimit.ceilingBytes(limit))) {
             return outcome(Outcome.REFUSED, 0)
                     .setError(
                             "The cluster has no memory for this fence. Delete some fences, or give its nodes more memory.");
@@ -323,11 +328,13 @@ public final class Catalog {
                     .setError("The cluster has forgotten its retired forwarders since this call began. Call again.");
         }
         ForwarderCursor known = forwarders.get(cursor.getName());
-        if (known == null && forwarders.size() >= FenceRules.FORWARDERS) {
-            if (!forwarders.values().removeIf(ForwarderCursor::getRetired)) {
-                return invalid("A cluster has at most " + FenceRules.FORWARDERS
-                        + " forwarders. Retire one that is no longer used.");
+        int space = SpacePrefix.spaceOf(cursor.getName());
+        if (known == null && !hasRoomBeside(forwarders.values(), space)) {
+            if (!hasRoomBeside(Collections2.filter(forwarders.values(), each -> !each.getRetired()), space)) {
+                return invalid(
+                        limitInWords(FenceRules.FORWARDERS, "forwarders") + " Retire one that is no longer used.");
             }
+            forwarders.values().removeIf(ForwarderCursor::getRetired);
             forwardersForgotten = level >= Level.SIX ? snapshot : 0;
         }
         Comparator<ForwarderCursor> order = Comparator.comparingLong(ForwarderCursor::getVersion)
@@ -343,6 +350,33 @@ public final class Catalog {
         return outcome(Outcome.APPLIED, snapshot);
     }
 
+    /** The ceiling that the fences need if this space's grow by so much. */
+    private long ceilingFor(int space, long added) {
+        long all = weight + deletions.weight() + added;
+        long own = all - weight + weightBySpace.getOrDefault(space, 0L);
+        return level >= Level.SIX
+                ? Math.max(own / TABLES_OF_WEIGHT, all / (TABLES_OF_WEIGHT + SPARE_TABLES))
+                : all / TABLES_OF_WEIGHT;
+    }
+
+    private boolean hasRoomBeside(Collection<ForwarderCursor> cursors, int space) {
+        long own = cursors.stream()
+                .filter(each -> SpacePrefix.spaceOf(each.getName()) == space)
+                .count();
+        return hasRoom(own, cursors.size(), FenceRules.FORWARDERS);
+    }
+
+    /** Whether a space may have one more of something. Before level 6 all spaces had one share together. */
+    private boolean hasRoom(long own, long all, int share) {
+        return level >= Level.SIX ? own < share && all < (long) Limits.SPACE_SHARES * share : all < share;
+    }
+
+    private String limitInWords(int share, String what) {
+        return level >= Level.SIX
+                ? "A space has at most " + share + " " + what + ", and a cluster " + Limits.SPACE_SHARES * share + "."
+                : "A cluster has at most " + share + " " + what + ".";
+    }
+
     private void add(Edition edition) {
         Edition live = fences.remove(edition.name);
         Edition known = live != null ? live : deletions.giveWayTo(edition);
@@ -351,7 +385,10 @@ public final class Catalog {
         } else {
             fences.put(edition.name, edition);
         }
-        weight += (edition.shape == null ? 0 : edition.weight()) - (live == null ? 0 : live.weight());
+        long added = (edition.shape == null ? 0 : edition.weight()) - (live == null ? 0 : live.weight());
+        weight += added;
+        weightBySpace.merge(edition.space, added, Long::sum);
+        weightBySpace.remove(edition.space, 0L);
         spaces.countFences(edition.space, (edition.shape == null ? 0 : 1) - (live == null ? 0 : 1));
         overlaps.replace(known, edition);
         editions.add(edition);

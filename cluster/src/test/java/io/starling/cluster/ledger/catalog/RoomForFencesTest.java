@@ -19,7 +19,6 @@ import io.starling.model.SpacePrefix;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A space must find room for its only fence, and its first forwarder. */
 class RoomForFencesTest {
@@ -45,9 +44,19 @@ class RoomForFencesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hole-23: one space can use up the forwarders of all",
-            withExceptions = AssertionError.class)
+    void aSpaceThatTakesAllTheFencesItCanLeavesAnotherItsFirst() {
+        int limit = GrowthLimit.of(16 << 10, true);
+        begin(1);
+        int fences = 0;
+        while (put(SpacePrefix.name(1, "f" + fences), limit) == Outcome.APPLIED) {
+            fences++;
+        }
+
+        assertThat(fences).isPositive();
+        assertThat(put("the-airport-of-the-default-space", limit)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void aSpaceThatTakesAllTheForwardersItCanLeavesAnotherItsFirst() {
         begin(1);
         catalog.apply(

@@ -17,6 +17,7 @@ import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.ResultWriter;
+import io.starling.server.net.AckTimeout;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +87,8 @@ public final class WatchStream implements QueryPort.Subscriber {
         exchange.response.type(Response.JSON_LINES).headers().set("x-accel-buffering", "no");
         if (WebSocket.isAskedFor(exchange.request)) {
             exchange.response.frameWith(new WebSocketFrames());
+        } else {
+            exchange.channel.post(() -> AckTimeout.set(exchange.channel));
         }
         byte[] first = ByteBuilder.ascii("{\"stream\":\"" + id + "\"}\n");
         exchange.response.sendNow(first, first.length);

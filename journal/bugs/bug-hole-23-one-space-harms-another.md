@@ -1,0 +1,13 @@
+# hole-23: one space could stall another, or use up what all share
+
+**Found by** the independent tests of spaces and of Kafka, each run by a model. Parts were known.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A request past one space's rate made all stale. One token took all connections. | Failed writes had no space, and connections no holder. | Tickets go by space, and `Places` shares connections. Both came with other fixes. | `SpaceLimitsTest` |
+| One space was full, and another's `ingest` read nothing for four minutes after a restart. | They shared a group, which moves no partition while one member waits. | `ingest` goes on polling while writes wait, with its partitions paused. It gives a partition up after 5 s, and never commits what was under way then. | `IngestLimitsIT` |
+| One space took all fences, forwarders, sources or streams of events. Its sources pushed out another's bookmarks. | Each had one limit for all. | The former limit is now one space's, and the cluster takes twice that. Fences get a quarter more memory, which one space cannot take. | `RoomForFencesTest`, `SpaceLimitsTest`, `FencesOfASpaceTest` |
+
+**Why not equal shares.** They would lower the limits of a cluster that works today. A rule that looks at what others hold would let a restore fail by the order of its spaces. Two spaces that both take all they can still leave a third nothing.
+
+**Cost.** With several spaces, fences can take a quarter more memory. A partition's next reader repeats the records that waited for over 5 s. The limits of fences, forwarders and sources change with level 6.
