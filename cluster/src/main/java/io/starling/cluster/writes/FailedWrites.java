@@ -9,10 +9,9 @@ import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.tickets.Owed;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
-import java.util.List;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Gives tickets the rows of the live writes that have not applied here. Any thread may call it. */
 final class FailedWrites implements Tickets {

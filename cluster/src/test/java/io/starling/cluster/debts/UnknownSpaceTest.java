@@ -20,8 +20,8 @@ class UnknownSpaceTest {
         var senders = new Senders(10);
         SpacePort spaces = senders.nodes.ports(senders.bystander).spaces();
         var space = Space.newBuilder().setName("vans").build();
-        assertThat(senders.nodes
-                .<Space>ask(reply -> spaces.put(space, reply, reply::unavailable))).isPresent();
+        assertThat(senders.nodes.<Space>ask(reply -> spaces.put(space, reply, reply::unavailable)))
+                .isPresent();
         Ports vans = spaces.find("vans").orElseThrow();
         Query near = Query.newBuilder()
                 .setCircle(Circle.newBuilder().setLon(13).setLat(52).setMeters(9))
