@@ -198,8 +198,8 @@ public final class Agent implements Actor {
             case ANSWER -> admin.onAnswer(body.getAnswer());
             case SEEK -> leadership.onSeek(from);
             case LEADER -> urgent |= leadership.onHint(from.node(), body.getLeader());
-            case PING -> reach.onPing(from);
-            case PONG -> reach.onPong(from.node());
+            case PING -> reach.onPing(from, body);
+            case PONG -> reach.onPong(from.node(), body);
             case ASK_TIES -> founding.onQuestion(from, body.getAskTies());
             case TIES -> founding.onAnswer(from.node(), body.getTies());
             case FOREIGN -> warnOf(from.node(), body.getForeign());

@@ -1,5 +1,9 @@
 package io.starling.cluster.agent;
 
+import java.util.OptionalLong;
+import java.util.Optional;
+import io.starling.cluster.wire.Distance;
+import io.starling.cluster.wire.OwnMajority;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -21,7 +25,8 @@ import java.util.TreeMap;
 
 /**
  * Tells a gateway when its own links cut it off: it does not reach most members, or two copies of some shard, though the
- * leader does. It asks the other nodes' agents, so a ledger or a host that is merely late does not count.
+ * leader does. It asks the other nodes' agents, so a ledger or a host that is merely late does not count. Over long
+ * links their answers also back its {@link Lease}.
  */
 final class Reach {
     private static final long PING_NANOS = MILLISECONDS.toNanos(150);
@@ -34,6 +39,7 @@ final class Reach {
     private final Map<String, Peer> peers = new TreeMap<>();
     private List<Shard> shards = List.of();
     private List<Peer> witnesses = List.of();
+    private Optional<Distance> distance = Optional.empty();
     private String told = "";
     private long polledNanos;
     private boolean standsBy;
@@ -44,6 +50,8 @@ final class Reach {
 
         int unanswered;
         long firstUnansweredNanos;
+        /** When the last timed ping that it has answered was sent. */
+        OptionalLong answeredNanos = OptionalLong.empty();
 
         Peer(long nowNanos) {
             aliveNanos = nowNanos;
@@ -82,6 +90,7 @@ final class Reach {
             return; // A gateway that was removed rejoins with the links that it had.
         }
         polledNanos = env.nanos();
+        distance = poll.hasDistance() ? Optional.of(poll.getDistance()) : Optional.empty();
         Map<String, Long> ages = new HashMap<>(poll.getKeeperAgesMap());
         ages.putAll(poll.getWitnessAgesMap());
         peers.keySet().retainAll(ages.keySet());
@@ -95,15 +104,40 @@ final class Reach {
         witnesses = poll.getWitnessAgesMap().keySet().stream().map(this::peer).toList();
     }
 
-    void onPing(Address from) {
-        send(from.node(), MemberMessage.newBuilder().setPong(true));
+    void onPing(Address from, MemberMessage ping) {
+        var pong = MemberMessage.newBuilder().setPong(true);
+        send(from.node(), ping.hasPingedNanos() ? pong.setPingedNanos(ping.getPingedNanos()) : pong);
     }
 
-    void onPong(String from) {
+    void onPong(String from, MemberMessage pong) {
         Peer peer = peers.get(from);
         if (peer != null) {
             peer.unanswered = 0;
+            if (pong.hasPingedNanos()) {
+                peer.answeredNanos = OptionalLong.of(pong.getPingedNanos());
+                distance.ifPresent(this::proveMajority);
+            }
         }
+    }
+
+    private void proveMajority(Distance far) {
+        long now = env.nanos();
+        witnesses.stream()
+                .flatMapToLong(peer -> peer.answeredNanos.stream())
+                .map(nanos -> now - nanos)
+                .filter(ageNanos -> ageNanos >= 0) // Any other was timed by an earlier process of this name.
+                .sorted()
+                .skip(far.getMajority() - 1)
+                .findFirst()
+                .ifPresent(ageNanos -> {
+                    var own = OwnMajority.newBuilder().setNanos(now - ageNanos).setTripNanos(far.getTripNanos());
+                    tell(Address.WRITES, Report.newBuilder().setOwnMajority(own));
+                    tell(Address.QUERIES, Report.newBuilder().setOwnMajority(own));
+                });
+    }
+
+    private void tell(int slot, Report.Builder report) {
+        env.send(new Address(env.self().node(), slot), Envelope.newBuilder().setReport(report).build());
     }
 
     private void tick() {
@@ -115,18 +149,15 @@ final class Reach {
         String verdict = verdict(now);
         if (!verdict.equals(told)) {
             told = verdict;
-            env.send(
-                    new Address(env.self().node(), Address.WRITES),
-                    Envelope.newBuilder()
-                            .setReport(Report.newBuilder().setCutOff(verdict))
-                            .build());
+            tell(Address.WRITES, Report.newBuilder().setCutOff(verdict));
         }
         peers.forEach((node, peer) -> {
             if (peer.unanswered == 0) {
                 peer.firstUnansweredNanos = now;
             }
             peer.unanswered = Math.min(peer.unanswered + 1, MOST_UNANSWERED);
-            send(node, MemberMessage.newBuilder().setPing(true));
+            var ping = MemberMessage.newBuilder().setPing(true);
+            send(node, distance.isPresent() ? ping.setPingedNanos(now) : ping);
         });
     }
 

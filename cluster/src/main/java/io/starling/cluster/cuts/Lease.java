@@ -1,5 +1,6 @@
 package io.starling.cluster.cuts;
 
+import io.starling.cluster.wire.OwnMajority;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.Unready.Cause;
 import io.starling.cluster.wire.Cut;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether a gateway may serve, and if not, why and since when. Exactness rests on read barriers; this only decides when
  * to stop waiting for one. One actor feeds it, and any thread may ask.
+ *
+ * <p>It runs for a term from a proof of a majority, which the cuts bring. Over long links that proof is old when it
+ * arrives. Its way is then not counted, as far as the gateway has a newer proof of its own.
  */
 public final class Lease {
     /** Longer than an election, and short enough that a node that is cut off refuses within a second. */
@@ -21,6 +25,9 @@ public final class Lease {
     private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** After so long without a look the node itself has been paused, and the cuts may be waiting to be read. */
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A cut's proof takes a poll, a beat that misses one commit and waits for the next, and must last for a third. */
+    private static final int TRIPS_PER_PROOF = 5;
 
     private final LongSupplier clock;
     private volatile State state;
@@ -33,9 +40,12 @@ public final class Lease {
      * @param refusingNanos when it began to refuse, or will if nothing more is heard
      * @param unreadyNanos the same for being unready, which a drain is too
      */
-    private record State(@Nullable View view, @Nullable Cut cut, String cutOff, long refusingNanos, long unreadyNanos) {
+    private record State(@Nullable View view, @Nullable Cut cut, @Nullable OwnMajority own, String cutOff, long refusingNanos, long unreadyNanos) {
         long majorityNanos() {
-            return cut == null ? 0 : cut.getAskedNanos() - cut.getMajorityAgeNanos();
+            long byCutNanos = cut == null ? 0 : cut.getAskedNanos() - cut.getMajorityAgeNanos();
+            return own == null
+                    ? byCutNanos
+                    : byCutNanos + Math.max(0, Math.min(own.getNanos() - byCutNanos, TRIPS_PER_PROOF * own.getTripNanos()));
         }
 
         Optional<Unready> unready(long nowNanos) {
@@ -70,32 +80,37 @@ public final class Lease {
     public Lease(LongSupplier clock) {
         this.clock = clock;
         long now = clock.getAsLong();
-        state = new State(null, null, "", now, now);
+        state = new State(null, null, null, "", now, now);
         awakeNanos = now;
         lookedNanos = now;
     }
 
     public void onView(View view) {
-        moveTo(view, state.cut, state.cutOff);
+        moveTo(view, state.cut, state.own, state.cutOff);
     }
 
     public void onCut(Cut cut) {
-        moveTo(state.view, cut.getFloor() != 0 ? cut : state.cut, cut.getCutOff());
+        moveTo(state.view, cut.getFloor() != 0 ? cut : state.cut, state.own, cut.getCutOff());
     }
 
-    private void moveTo(@Nullable View view, @Nullable Cut cut, String cutOff) {
+    public void onOwnMajority(OwnMajority own) {
+        moveTo(state.view, state.cut, own, state.cutOff);
+    }
+
+    private void moveTo(@Nullable View view, @Nullable Cut cut, @Nullable OwnMajority own, String cutOff) {
         long now = clock.getAsLong();
         State before = state;
         var next = new State(
                 view,
                 cut,
+                own,
                 cutOff,
                 before.refusal(now).isPresent() ? before.refusingNanos : now,
                 before.unready(now).isPresent() ? before.unreadyNanos : now);
         long endNanos = next.majorityNanos() + TERM_NANOS;
         state = next.refusal(now).isPresent()
                 ? next
-                : new State(view, cut, cutOff, endNanos, next.unready(now).isPresent() ? next.unreadyNanos : endNanos);
+                : new State(view, cut, own, cutOff, endNanos, next.unready(now).isPresent() ? next.unreadyNanos : endNanos);
     }
 
     /** Why new callers should go elsewhere, or empty if the node is ready. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.wire.Distance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -72,6 +73,7 @@ final class Term {
     private SourceNames sources;
     private List<String> witnesses;
     private OptionalLong majorityNanos = OptionalLong.empty();
+    private Distance distance;
     private boolean changing;
     private boolean hurried;
 
@@ -112,6 +114,7 @@ final class Term {
         views = new Views(configuration);
         spaces = new SpaceWatch(news.getStep());
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
+        distance = roll.distance(configuration.members().size(), now);
         // The cuts wait for the voters' answers, and for nothing else.
         news.getVotersList().forEach(voter -> poll(voter, false));
         planner = new Planner(
@@ -338,6 +341,7 @@ final class Term {
                 soleVoter.obstacle().isPresent() ? OptionalLong.empty() : roll.majorityNanos(recentSize(now), now);
         var advice = Advice.newBuilder()
                 .setRoundNanos(planner.pace.roundNanos(configuration))
+                .setTripNanos(distance.getTripNanos())
                 .putAllSlowStandbys(roll.slowStandbys(now))
                 .setGrowthLimit(planner.fullness.growthLimit());
         majorityNanos.ifPresent(advice::setMajorityNanos);
@@ -382,6 +386,7 @@ final class Term {
             lostDueNanos = env.nanos() + LOST_POLL_NANOS;
             configuration.losses().forEach(loss -> due.add(Configuration.name(loss.getNode())));
         }
+        distance = roll.distance(recentSize(env.nanos()), env.nanos());
         due.forEach(node -> poll(node, due.size() > known.size() && !known.contains(node)));
     }
 
@@ -404,6 +409,9 @@ final class Term {
         NodeRecord member = configuration.member(node);
         if (member != null && Configuration.isGateway(member)) {
             addAges(poll);
+            if (poll.getLevel() >= Level.SIX) {
+                roll.distanceOf(node, distance).ifPresent(poll::setDistance);
+            }
         }
         send(node, MemberMessage.newBuilder().setPoll(poll));
     }

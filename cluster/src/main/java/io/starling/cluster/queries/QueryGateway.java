@@ -149,6 +149,7 @@ public final class QueryGateway implements Actor, QueryPort {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
             case CUT -> onCut(message.getCut());
+            case REPORT -> timeline.lease.onOwnMajority(message.getReport().getOwnMajority());
             case DEBTS -> newsDue |= unaudited.onWord(from, message);
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {

@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * all beats that arrived before it was proposed: whatever was committed before they were sent precedes it.
  */
 final class Cutter {
-    private static final long RETRY_NANOS = MILLISECONDS.toNanos(400);
     /** While nothing waits for a cut, but subscribers must learn that their results are fresh. */
     private static final long WATCHED_NANOS = MILLISECONDS.toNanos(50);
 
@@ -198,11 +197,17 @@ final class Cutter {
         manager.onApplied(entry);
     }
 
-    /** Proposes the next cut if it is time, and makes sure of being called again when it will be. */
+    /**
+     * Proposes the next cut if it is time, and makes sure of being called again when it will be. A proposal is never
+     * repeated: Raft commits it, or ends this spell.
+     */
     void advance() {
+        if (proposal != null) {
+            return;
+        }
         long now = env.nanos();
         Advice advice = manager.advice();
-        long dueNanos = proposal != null ? proposedNanos + RETRY_NANOS : nextDueNanos(now);
+        long dueNanos = nextDueNanos(now);
         if (dueNanos - now > 0) {
             timer.setAt(dueNanos);
         } else if (now - (advice.hasMajorityNanos() ? advice.getMajorityNanos() : electedNanos) < Lease.TERM_NANOS
@@ -245,7 +250,7 @@ final class Cutter {
         long time = clock.plan(commit, nowNanos);
         Optional<ClearNotice> clear = planClear(commit, time, nowNanos);
         logs.plan(commit, time, withDebtors(List.of()), advice.getRoundNanos(), nowNanos);
-        long snapshot = downtime.plan(commit, time);
+        long snapshot = downtime.plan(commit, time, advice.getTripNanos());
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
                 "Cut %d at %d would follow %d and settle %d",
@@ -265,7 +270,7 @@ final class Cutter {
         long majorityAgeNanos = advice.hasMajorityNanos() ? nowNanos - advice.getMajorityNanos() : 2 * Lease.TERM_NANOS;
         proposal = new Proposal(entry.getNonce(), state.snapshot(), majorityAgeNanos, asked, clear);
         proposedNanos = nowNanos;
-        timer.setAt(nowNanos + RETRY_NANOS);
+        timer.cancel();
         consensus.propose(entry.build().toByteString());
     }
 

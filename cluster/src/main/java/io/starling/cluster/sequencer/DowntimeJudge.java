@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import java.util.concurrent.TimeUnit;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit;
@@ -19,6 +20,8 @@ final class DowntimeJudge {
     private static final long BREAK_MICROS = 250_000;
     /** Longer than the time between the syncs of an idle ledger, and than gateways take to serve again after a break. */
     private static final long PATIENCE_MICROS = 1_000_000;
+    /** Over long links, a write or a step needs so many round trips more to count as stored. */
+    private static final int TRIPS = 3;
 
     private final ClusterState state;
     private final GatewayLogs logs;
@@ -37,25 +40,28 @@ final class DowntimeJudge {
     }
 
     /** Takes a commit whose logs are planned, and the snapshot that the clock gives. Returns the cut's snapshot. */
-    long plan(Commit.Builder commit, long snapshot) {
+    long plan(Commit.Builder commit, long snapshot, long tripNanos) {
+        long wayNanos = TRIPS * tripNanos;
+        long breakMicros = BREAK_MICROS + TimeUnit.NANOSECONDS.toMicros(wayNanos);
+        long patienceMicros = PATIENCE_MICROS + TimeUnit.NANOSECONDS.toMicros(wayNanos);
         long previous = state.snapshot();
-        boolean reachable = logs.anyOpen((log, beat) -> !beat.getCutOff());
+        boolean reachable = logs.anyOpen(wayNanos, (log, beat) -> !beat.getCutOff());
         hasHeard |= reachable;
-        if (snapshot - plannedAt > BREAK_MICROS
-                || snapshot - storedUntil(commit) > PATIENCE_MICROS
+        if (snapshot - plannedAt > breakMicros
+                || snapshot - storedUntil(commit) > patienceMicros
                 || !state.configuration().outage().isEmpty()
-                || (!reachable && (hasHeard || snapshot - previous > BREAK_MICROS || unable > 0))) {
+                || (!reachable && (hasHeard || snapshot - previous > breakMicros || unable > 0))) {
             unable = snapshot;
         } else if (state.hasJustWritten()) {
             unable = 0;
         }
         plannedAt = snapshot;
         boolean idle = reachable
-                && snapshot - unable >= PATIENCE_MICROS
-                && !logs.anyOpen((log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
+                && snapshot - unable >= patienceMicros
+                && !logs.anyOpen(wayNanos, (log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
         boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
         long unserved = previous == 0 ? 0 : snapshot - previous;
-        if (unserved > BREAK_MICROS || (wasDown && !idle)) {
+        if (unserved > breakMicros || (wasDown && !idle)) {
             commit.setDownMicros(unserved);
         } else if (unserved > 0 && !idle && !state.wouldWrite(commit)) {
             return Snapshots.next(previous, previous);

@@ -108,10 +108,10 @@ final class GatewayLogs {
     }
 
     /** Whether an open log and the newest beat of its gateway, which must follow the cuts, pass the test. */
-    boolean anyOpen(BiPredicate<WriterRecord, Beat> test) {
+    boolean anyOpen(long wayNanos, BiPredicate<WriterRecord, Beat> test) {
         for (WriterRecord log : state.commit().getWritersList()) {
             Gateway gateway = gateways.get(log.getNode());
-            Beat beat = gateway == null || log.getSealed() || gateway.hearing.isLate() ? null : gateway.beat();
+            Beat beat = gateway == null || log.getSealed() || gateway.hearing.isLate(wayNanos) ? null : gateway.beat();
             if (beat != null && test.test(log, beat)) {
                 return true;
             }

@@ -32,7 +32,7 @@ final class Progress {
     private long sharedNanos;
 
     private boolean hasMoved;
-    private boolean late;
+    private long overdueNanos;
     private boolean trails;
     private boolean movedWhileTrailing;
     private long firstTrailingMoveNanos;
@@ -77,9 +77,9 @@ final class Progress {
         movedWhileTrailing = false;
     }
 
-    /** Whether it was late at the last cut, even if the others were too. */
-    boolean isLate() {
-        return late;
+    /** Whether it was late at the last cut, even if the others were too. So much is put down to its way. */
+    boolean isLate(long wayNanos) {
+        return overdueNanos > wayNanos;
     }
 
     boolean trails() {
@@ -92,7 +92,7 @@ final class Progress {
     }
 
     private void judge(long usualNanos, long roundNanos, long nowNanos) {
-        late = lateNanos > PATIENCE_NANOS + 2 * roundNanos;
+        overdueNanos = lateNanos - PATIENCE_NANOS - 2 * roundNanos;
         sharedNanos = Math.max(usualNanos, hasMoved && nowNanos - movedNanos < PATIENCE_NANOS ? sharedNanos : 0);
         if (lateNanos <= 3 * sharedNanos) {
             excuse(nowNanos);

@@ -246,6 +246,8 @@ public final class WriteRouter implements Actor, WritePort {
     private void onReport(Report report) {
         if (report.hasLeader()) {
             debts.onLeader(report.getLeader());
+        } else if (report.hasOwnMajority()) {
+            lease.onOwnMajority(report.getOwnMajority());
         } else {
             beats.onReport(report);
         }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sound voters of three must serve, and answer rightly. */
 class ThreeVotersTest {
@@ -30,9 +29,6 @@ class ThreeVotersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-30: no lease holds across a steady round trip of 260 ms, so all is refused",
-            withExceptions = AssertionError.class)
     void theyTakeWritesAcrossLongRoundTrips() {
         ALL.forEach(from -> allBut(from).forEach(to -> world.network().lengthen(from, to, millis(130))));
         world.runFor(millis(30_000));

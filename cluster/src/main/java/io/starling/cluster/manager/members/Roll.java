@@ -1,5 +1,6 @@
 package io.starling.cluster.manager.members;
 
+import io.starling.cluster.wire.Distance;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -26,6 +27,8 @@ public final class Roll {
     private static final long LEAST_PERIOD_NANOS = MILLISECONDS.toNanos(200);
     private static final long MOST_PERIOD_NANOS = MILLISECONDS.toNanos(400);
     private static final long FORGET_NANOS = SECONDS.toNanos(10);
+    /** Up to this round trip, the cuts alone keep a {@link Lease} going. */
+    private static final long NEAR_NANOS = MILLISECONDS.toNanos(50);
 
     private final Configuration configuration;
     private final RandomGenerator random;
@@ -166,6 +169,25 @@ public final class Roll {
             }
         });
         return slow;
+    }
+
+    /** The leader's distance from most members of a cluster of this size, as far as they answer. Near is 0. */
+    public Distance distance(int size, long nowNanos) {
+        int majority = size / 2 + 1;
+        long tripNanos = answering(nowNanos).stream()
+                .mapToLong(Contact::lastingTripNanos)
+                .sorted()
+                .limit(majority)
+                .filter(nanos -> nanos > NEAR_NANOS)
+                .max()
+                .orElse(0);
+        return Distance.newBuilder().setMajority(majority).setTripNanos(tripNanos).build();
+    }
+
+    /** A gateway's distance, given the leader's, unless both are near. */
+    public Optional<Distance> distanceOf(String node, Distance ofLeader) {
+        long tripNanos = Math.max(ofLeader.getTripNanos(), of(node).map(Contact::lastingTripNanos).orElse(0L));
+        return tripNanos > NEAR_NANOS ? Optional.of(ofLeader.toBuilder().setTripNanos(tripNanos).build()) : Optional.empty();
     }
 
     /** How long most nodes take to answer. */
