@@ -51,6 +51,8 @@ final class Checkpoints {
 
     private int saving;
     private boolean held;
+    /** An image waits until no stranded copy needs its log. */
+    private boolean strandedAreAwaited;
     /** The shards that have been given another table since the last {@link Saving} began. */
     private long superseded;
 
@@ -82,7 +84,7 @@ final class Checkpoints {
     /** Begins one checkpoint at most. */
     void tick() {
         trimLog();
-        if (saving > 0 || repairNext()) {
+        if (saving > 0 || repairNext() || saveNextStranded()) {
             return;
         }
         ShardCopy oldest = null;
@@ -129,6 +131,24 @@ final class Checkpoints {
     /** The log is damaged, so checkpoints must take its place. */
     void replaceLog() {
         copies.forEach(copy -> copy.unsoundThrough = backlog.head().getNumber());
+    }
+
+    /**
+     * An unsaved copy needs the editions of fences that its replay would meet, and so keeps out a peer's catalog. Under a
+     * light load, its turn at the log's pace might never come.
+     */
+    void hurryStranded() {
+        strandedAreAwaited = true;
+    }
+
+    private boolean saveNextStranded() {
+        if (strandedAreAwaited) {
+            Optional<ShardCopy> next =
+                    Streams.stream(copies).filter(copy -> copy.stranded && canBeSaved(copy)).findFirst();
+            strandedAreAwaited = next.isPresent();
+            next.ifPresent(copy -> new Saving(copy, true).writeSlice());
+        }
+        return strandedAreAwaited;
     }
 
     private boolean repairNext() {

@@ -241,6 +241,9 @@ final class ImageFetcher {
 
     private void save(Fetch fetch, Table table, boolean covered) {
         ShardCopy copy = fetch.copy;
+        if (!covered) {
+            checkpoints.hurryStranded();
+        }
         if (!covered || copies.get(copy.shard) != copy) {
             giveUp(fetch);
             return;
