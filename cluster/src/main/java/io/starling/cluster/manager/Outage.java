@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import java.util.Optional;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.placement.Round;
@@ -46,18 +47,7 @@ final class Outage {
         } else if (!unserved.isEmpty() && isStarting()) {
             outage = Configuration.STARTING;
         } else if (!unserved.isEmpty()) {
-            outage = Configuration.LACKS_SHARDS
-                    + "%d of the %d shards. Shard %d is kept by %s; one of them must return with its disk, or finish reading it. If all are gone for good, see `starling recover`."
-                            .formatted(
-                                    unserved.size(),
-                                    Shards.COUNT,
-                                    unserved.get(0),
-                                    String.join(
-                                            ", ",
-                                            configuration
-                                                    .shards()
-                                                    .get(unserved.get(0))
-                                                    .getReplicasList()));
+            outage = describe(unserved);
         } else if (regions.holes() && (hasNoHosts() || (out && isFirstMap))) {
             outage = "The regions are loading.";
         }
@@ -67,10 +57,35 @@ final class Outage {
         }
     }
 
+    private String describe(List<Integer> unserved) {
+        Optional<Integer> atRisk = unserved.stream().filter(shard -> !hasAllTables(shard)).findFirst();
+        int shard = atRisk.orElse(unserved.get(0));
+        String advice = atRisk.isPresent()
+                ? "one of them must return with its disk, or finish reading it. If all are gone for good, see `starling recover`."
+                : "all of them run and have their data, but are behind. Check their links and disks, and wait."
+                        + " Nothing is lost, unless several of those disks were rolled back.";
+        return Configuration.LACKS_SHARDS
+                + "%d of the %d shards. Shard %d is kept by %s; %s"
+                        .formatted(unserved.size(), Shards.COUNT, shard, String.join(", ", keepersOf(shard)), advice);
+    }
+
+    private boolean hasAllTables(int shard) {
+        return configuration.membersAmong(keepersOf(shard)).stream()
+                        .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                        .flatMap(node -> roll.of(node).flatMap(contact -> contact.copy(shard)).stream())
+                        .filter(copy -> copy.getStep() > 0)
+                        .count()
+                == keepersOf(shard).size();
+    }
+
+    private List<String> keepersOf(int shard) {
+        return configuration.shards().get(shard).getReplicasList();
+    }
+
     /** A copy that is merely behind starts no outage, and ends none. */
     private boolean isServed(int shard) {
         for (NodeRecord node :
-                configuration.membersAmong(configuration.shards().get(shard).getReplicasList())) {
+                configuration.membersAmong(keepersOf(shard))) {
             Contact contact = roll.of(node).orElse(null);
             if (contact != null
                     && node.getHealth() != NodeRecord.Health.SILENT

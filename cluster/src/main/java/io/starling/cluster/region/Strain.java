@@ -19,10 +19,6 @@ public final class Strain {
     // Shares of the thread. Work is shed down to more than is taken back, so that the two do not alternate.
     private static final double SATURATED = 0.85;
     private static final double SHED_DOWN_TO = 0.7;
-    private static final double TAKEN_UP_TO = 0.65;
-
-    /** A thread may have been this busy before its trouble, and must in the end get that work back. */
-    private static final double TAKEN_AT_LAST_UP_TO = 0.9;
 
     /** Queries that cost less than this share of the dearest are not shed along with it. */
     private static final double CHEAP_BESIDE_DEAREST = 0.1;
@@ -40,6 +36,25 @@ public final class Strain {
     private int strainedWindows;
     private double recentLoad;
     private double neededLoad;
+
+    /** How full queries may make a thread. The longer they have waited in vain, the fuller. */
+    public enum Fill {
+        AMPLE(0.65),
+        TIGHT(0.9),
+        /** However busy a thread was before its trouble, it must in the end get that work back. */
+        FULL(1);
+
+        private final double upTo;
+
+        Fill(double upTo) {
+            this.upTo = upTo;
+        }
+
+        /** The share of a thread with this load that more queries could have. */
+        public double spareAt(double load) {
+            return Math.max(0, upTo - load);
+        }
+    }
 
     public Strain(long nowNanos) {
         windowNanos = nowNanos;
@@ -101,15 +116,6 @@ public final class Strain {
     /** The share of recent time that went on work which cannot wait. */
     public float load() {
         return (float) recentLoad;
-    }
-
-    /**
-     * The share of a thread with this load that more queries could have.
-     *
-     * @param overdue whether they have long waited in vain for an ample share
-     */
-    public static double spareAt(double load, boolean overdue) {
-        return Math.max(0, (overdue ? TAKEN_AT_LAST_UP_TO : TAKEN_UP_TO) - load);
     }
 
     public static boolean isSaturatedAt(double load) {

@@ -5,16 +5,12 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AfterABurstTest {
     private final Rig rig = new Rig(21, Callers.OBJECTS);
     private final CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
 
     @Test
-    @ExpectedToFail(
-            value = "hang-28: a query that gave way in a burst stays stale for as long as its host is over 90% busy",
-            withExceptions = AssertionError.class)
     void aBusyHostCarriesAgainWhatItCarriedBefore() {
         rig.world.node("h0").busy(slot -> 0.91);
         subscriber.watch("district", Callers.square(0, 0, Town.STEPS / 2 - 1), true, 0);

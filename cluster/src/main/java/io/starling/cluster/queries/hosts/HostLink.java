@@ -157,24 +157,20 @@ public final class HostLink {
         return hasRoom() && !framesWait && delay.lateNanos(nowNanos) == 0;
     }
 
-    /**
-     * Whether the host has time for a part that takes this share of a thread. If so, it is counted as taken.
-     *
-     * @param overdue as for {@link Strain#spareAt}
-     */
-    public boolean takeTime(double load, boolean overdue, long nowNanos) {
+    /** Whether the host has time for a part that takes this share of a thread. If so, it is counted as taken. */
+    public boolean takeTime(double load, Strain.Fill fill, long nowNanos) {
         if (nowNanos - promisedNanos > INTEREST_NANOS) {
             promisedNanos = nowNanos;
             promised = 0;
         }
-        double spare = Strain.spareAt(hostLoad, overdue);
+        double spare = fill.spareAt(hostLoad);
         boolean room = isAtEase(nowNanos) && load < spare && promised < spare / PROMISED_PARTS_OF_SPARE;
         promised += room ? load : 0;
         return room;
     }
 
     public boolean hasAmpleTime() {
-        return Strain.spareAt(hostLoad, false) > 0;
+        return Strain.Fill.AMPLE.spareAt(hostLoad) > 0;
     }
 
     /** Whether it had no time to spare when it last spoke. */

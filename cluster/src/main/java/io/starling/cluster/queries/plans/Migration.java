@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.cluster.region.Strain;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Env;
@@ -154,7 +155,7 @@ final class Migration {
             boolean settlesForLess = load == 0 && !route.link.hasAmpleTime();
             return home.link.isTrusted(nowNanos)
                     && canTakeOver(plan, route, home, nowNanos)
-                    && home.link.takeTime(load, settlesForLess, nowNanos);
+                    && home.link.takeTime(load, settlesForLess ? Strain.Fill.TIGHT : Strain.Fill.AMPLE, nowNanos);
         }
         List<Twins> boxes = hosts.map().tile(plan.boxesNeeded());
         boolean ready = !boxes.isEmpty();

@@ -23,6 +23,8 @@ final class Resting {
     /** So long after its rest could have ended, a plan makes do with less spare time. */
     private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(2000);
 
+    /** After so long it makes do with any. Its load was measured in a burst, so each such span also halves that. */
+    private static final long LONG_OVERDUE_NANOS = 2 * MOST_REST_NANOS;
     /** Even the dearest query gets its tries. */
     private static final double MOST_AWAITED_LOAD = 0.3;
 
@@ -67,8 +69,15 @@ final class Resting {
             return cause == Cause.HOST_TIME ? load : 0;
         }
 
-        private boolean isOverdue(long nowNanos) {
-            return nowNanos - endNanos >= OVERDUE_NANOS;
+        private Strain.Fill fill(long nowNanos) {
+            if (nowNanos - endNanos >= LONG_OVERDUE_NANOS) {
+                return Strain.Fill.FULL;
+            }
+            return nowNanos - endNanos >= OVERDUE_NANOS ? Strain.Fill.TIGHT : Strain.Fill.AMPLE;
+        }
+
+        private double presumedLoad(long nowNanos) {
+            return Math.scalb(load, (int) Math.min(0, (endNanos - nowNanos) / LONG_OVERDUE_NANOS));
         }
 
         String describe() {
@@ -108,7 +117,7 @@ final class Resting {
         Twins twins = hosts.map().twinsOf(route.box);
         if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
             Route twin =
-                    twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, false, nowNanos));
+                    twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, Strain.Fill.AMPLE, nowNanos));
             if (twin != null) {
                 publisher.relocate(plan, twin, Upset.RESTED);
                 return;
@@ -130,8 +139,8 @@ final class Resting {
                 continue;
             }
             boolean own = trouble.cause == Cause.GATEWAY_TIME;
-            double spare = Strain.spareAt(load, trouble.isOverdue(nowNanos));
-            boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.load < spare && given < spare / 4));
+            double spare = trouble.fill(nowNanos).spareAt(load);
+            boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.presumedLoad(nowNanos) < spare && given < spare / 4));
             Route route = due ? wayBack(plan, trouble, nowNanos) : null;
             if (route != null) {
                 given += own ? trouble.load : 0;
@@ -159,12 +168,13 @@ final class Resting {
     private @Nullable Route wayBack(Plan plan, Trouble trouble, long nowNanos) {
         Route way = null;
         boolean open = true;
-        boolean overdue = trouble.isOverdue(nowNanos);
+        Strain.Fill fill = trouble.fill(nowNanos);
+        double load = trouble.presumedLoad(nowNanos);
         for (Twins twins : hosts.map().tile(plan.boxesNeeded())) {
             Route route = twins.choose(plan.salt, nowNanos);
             boolean troubled = trouble.cause == Cause.HOST_TIME && twins.box().overlaps(trouble.route.box);
-            if (troubled && !route.link.takeTime(trouble.load, overdue, nowNanos)) {
-                route = twins.find(twin -> twin.link.takeTime(trouble.load, overdue, nowNanos));
+            if (troubled && !route.link.takeTime(load, fill, nowNanos)) {
+                route = twins.find(twin -> twin.link.takeTime(load, fill, nowNanos));
             }
             open &= route != null && route.link.isAtEase(nowNanos);
             way = way == null || troubled ? route : way;
