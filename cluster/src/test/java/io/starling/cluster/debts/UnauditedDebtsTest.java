@@ -1,5 +1,7 @@
 package io.starling.cluster.debts;
 
+import io.starling.cluster.tickets.Herald;
+import io.starling.cluster.env.Address;
 import static io.starling.cluster.debts.Senders.report;
 import static io.starling.cluster.debts.Senders.request;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,9 +53,13 @@ class UnauditedDebtsTest implements QueryPort.Subscriber {
         senders.world.network().hold(senders.leader, senders.victim);
         senders.world.network().hold(senders.bystander, senders.victim);
         wakeAndRefuse();
-        run(1000);
+        run(200);
+        Herald.warnGateways(senders.world.node(senders.victim).env(Address.AGENT));
+        run(800);
 
         assertThat(progress.getStale()).isFalse();
+        // A cut that told of the write shows here for a second. A mark that the gateway itself had set would stay.
+        run(100);
         assertThat(progress.getStaleBefore()).isZero();
     }
 
