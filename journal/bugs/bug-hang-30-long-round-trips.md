@@ -1,0 +1,21 @@
+# Long round trips stopped a healthy cluster
+
+**Found by** an independent test, run by a model, on real processes.
+
+**How it showed.** With 260 ms of round trip between three nodes, none of 15 writes and 15 queries succeeded. With 160 ms, six of each did.
+
+| Cause | Fix |
+|---|---|
+| A gateway serves for 850 ms from the proof of a majority that a cut brings. With a poll, a beat and the commits on its way, that proof is five round trips old before the next comes. | Beyond 50 ms the leader tells each gateway its distance. The gateway then times its pings, and discounts the proof's way as far as most members have answered those. So a minority still refuses within a second. |
+| A proposal was repeated after 400 ms. The first then committed, and was not published, since it was no longer the newest. The repeat held up the next proposal, which took as long again. Any commit that is so slow had this effect. | No proposal is repeated. Raft commits it or deposes the leader. |
+| Once the cluster served, all its time counted as an outage, so no mark would have expired. | The bounds of an outage grow by three of the leader's lasting round trips. |
+
+By calculation, tighter sums in the cut alone would have reached 180 ms. A longer term would have broken the promise of one second.
+
+**Checks.** On real processes all calls succeeded at 160 and 260 ms, and a cut-off leader was unready after 0.53 s. In the simulation, four layouts served everything at 60 to 260 ms.
+At 350 ms three did. In the fourth, one node was that far from two near ones, and refused as a slow gateway should.
+
+**Cost.** Results at such distances are stale, and are marked so. An outage must last three round trips longer before it prolongs claims, and a gateway that reaches most nodes but no leader waits five round trips longer before it refuses.
+The first fix needs `starling upgrade`. A gateway pings 25 members at most, so from 50 nodes on it has no proof of its own, and the old limit stays.
+
+**Tests.** `ThreeVotersTest.theyTakeWritesAcrossLongRoundTrips` was expected to fail. In `LongLinksTest`, three cases failed without the second fix, and six without the third.
