@@ -39,6 +39,7 @@ final class AdminCalls implements AdminPort {
     private final Leadership leadership;
     private final Founding founding;
     private final Rescue rescue;
+    private final DrainFile drainFile;
     private final Supplier<String> ownView;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
@@ -48,12 +49,13 @@ final class AdminCalls implements AdminPort {
     private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
-    AdminCalls(Env env, Leadership leadership, Founding founding, Rescue rescue, Supplier<String> ownView) {
+    AdminCalls(Env env, Leadership leadership, Founding founding, Rescue rescue, DrainFile drainFile, Supplier<String> ownView) {
         this.ownView = ownView;
         this.env = env;
         this.leadership = leadership;
         this.founding = founding;
         this.rescue = rescue;
+        this.drainFile = drainFile;
     }
 
     void onPoll(Poll poll) {
@@ -75,7 +77,9 @@ final class AdminCalls implements AdminPort {
 
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
-        env.execute(() -> start(AdminCall.newBuilder().setDrain(request).setIncarnation(env.incarnation()), reply));
+        Runnable call = () -> start(AdminCall.newBuilder().setDrain(request).setIncarnation(env.incarnation()), reply);
+        boolean isOwnStop = request.getBrief() && request.getNode().equals(env.self().node());
+        env.execute(isOwnStop ? () -> drainFile.onStop(call) : call);
     }
 
     @Override

@@ -62,6 +62,7 @@ public final class Agent implements Actor {
     private final Reports reports = new Reports();
     private final NamesFile votersFile;
     private final SourcesFile sourcesFile;
+    private final DrainFile drainFile;
     private final Acquaintances acquaintances;
     private final Witness witness;
     private final Broker broker;
@@ -110,6 +111,7 @@ public final class Agent implements Actor {
                 .build();
         votersFile = new NamesFile(env, NamesFile.VOTERS);
         sourcesFile = new SourcesFile(env);
+        drainFile = new DrainFile(env);
         notedTime = new NotedTime(env, platform);
         leadership = new Leadership(env, settings.seeds(), votersFile.names());
         check(
@@ -122,7 +124,7 @@ public final class Agent implements Actor {
         }
         founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);
         rescue = new Rescue(env, border, this::remains, restart);
-        admin = new AdminCalls(env, leadership, founding, rescue, reports::describe);
+        admin = new AdminCalls(env, leadership, founding, rescue, drainFile, reports::describe);
         reach = new Reach(env, platform);
         if (settings.gateway()) {
             reach.start();
@@ -262,6 +264,9 @@ public final class Agent implements Actor {
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());
             sourcesFile.save(next.getSources());
+            if (next.hasDrained()) {
+                drainFile.onWord(border.cluster(), next.getDrained());
+            }
         }
         urgent = true;
         if (next.getTime() != 0) {
@@ -329,6 +334,7 @@ public final class Agent implements Actor {
                 .setTime(time.micros(now))
                 .setNotedTime(time.micros(now) == 0 ? notedTime.micros() : 0)
                 .setView(view.get().getVersion())
+                .setDrained(drainFile.isDrainedBy(border.cluster()))
                 .setSources(sourcesFile.names().hash())
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));

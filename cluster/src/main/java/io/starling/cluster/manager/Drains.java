@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.manager.members.Membership;
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.manager.members.Contact;
@@ -115,6 +116,7 @@ final class Drains {
             return news.getVotersList().contains(name) || !wantedVoters.contains(name);
         }
         return configuration.hasLeft(member)
+                && roll.of(member).flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level())).isEmpty()
                 && !news.getVotersList().contains(name)
                 && !news.getLaggingVotersList().contains(name)
                 && lackOfMajority(news, answering(rest(member)), rest(member).size())

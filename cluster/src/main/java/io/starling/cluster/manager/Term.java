@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.wire.Distance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -198,7 +199,7 @@ final class Term {
                 && !configuration.hasTaken(caller.requestId)) {
             onRetire(caller, call.getDrain());
         } else if (call.getDrain().getUndo() && isUnfinished(call.getDrain())) {
-            refuseForAbsent(caller, "it is absent, and takes work again once it returns");
+            refuseForAbsent(caller, "it is absent. Undo its drain once it has returned");
         } else if (planner.upgrades.ask(call.getUpgrade())) {
             hurried = true;
         } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
@@ -407,6 +408,9 @@ final class Term {
                 .ifPresent(contact -> poll.setSources(sources.all()));
         roll.of(node).filter(contact -> lacksView(node, contact)).ifPresent(contact -> addView(poll, node, contact));
         NodeRecord member = configuration.member(node);
+        if (member != null) {
+            roll.of(node).flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level())).ifPresent(poll::setDrained);
+        }
         if (member != null && Configuration.isGateway(member)) {
             addAges(poll);
             if (poll.getLevel() >= Level.SIX) {

@@ -272,7 +272,7 @@ public final class Membership {
                         .setAdmission(configuration.version() + 1)
                         .setDrainVersion(drainVersion(Configuration.name(contact.node())))
                         .setCatchingUp(isBehind(contact) && mostRunOn())
-                        .setDrain(inheritedDrain(Configuration.name(contact.node()))));
+                        .setDrain(inheritedDrain(contact)));
             }
         }
         List<Absence> absences = Absences.after(configuration, change, news.getVotersList(), this::retirementOf);
@@ -336,11 +336,22 @@ public final class Membership {
         return configuration.level() >= Level.SIX ? configuration.version() + 1 : 0;
     }
 
-    /** An operator's drain outlasts a restart, unless it was finished and the node had said that it stops. */
-    private NodeRecord.Drain inheritedDrain(String name) {
-        NodeRecord before = configuration.member(name);
-        return before != null
-                        && drainOf(before) == NodeRecord.Drain.FULL
+    /** Whether an operator has drained the member, unless it knows that already or is stopping. */
+    public static Optional<Boolean> untoldDrain(NodeRecord member, Contact contact, int level) {
+        return Optional.of(member.getDrain() == NodeRecord.Drain.FULL)
+                .filter(drained -> level >= Level.SIX && !member.getLeaving() && drained != contact.beat().getDrained());
+    }
+
+    /**
+     * An operator's drain outlasts a restart, unless it was finished and the node had said that it stops. A node that was
+     * removed meanwhile remembers it by itself.
+     */
+    private NodeRecord.Drain inheritedDrain(Contact contact) {
+        NodeRecord before = configuration.member(Configuration.name(contact.node()));
+        if (before == null) {
+            return contact.beat().getDrained() ? NodeRecord.Drain.FULL : NodeRecord.Drain.NONE;
+        }
+        return drainOf(before) == NodeRecord.Drain.FULL
                         && !isCrowdedOut(before)
                         && !(before.getLeaving() && configuration.hasLeft(before))
                 ? NodeRecord.Drain.FULL

@@ -1,0 +1,88 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.name;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.cluster.sim.SimNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A node has just been called drained, and is then away until the cluster has forgotten it. */
+class LastingDrainTest {
+    private final TestCluster cluster = new TestCluster(4);
+    private final SimNode node = cluster.world.node(name(3));
+
+    @BeforeEach
+    void drain() {
+        cluster.place(100, 10);
+        cluster.drain(3);
+        cluster.await(status -> status.getNodes(3).getDrained());
+    }
+
+    @Test
+    void itStaysDrainedThroughAPause() {
+        node.pause();
+        awaitRemoval();
+        node.resume();
+
+        assertDrainedOnReturn(true);
+    }
+
+    @Test
+    void itStaysDrainedThroughACutAndThenAPowerLoss() {
+        cluster.world.network().isolate(List.of(name(3)));
+        awaitRemoval();
+        node.powerLoss();
+        cluster.world.network().heal();
+        cluster.start(3);
+
+        assertDrainedOnReturn(true);
+    }
+
+    @Test
+    void anUndoLastsToo() {
+        cluster.undoDrain(3);
+        cluster.world.runFor(millis(1_000));
+        node.powerLoss();
+        awaitRemoval();
+        cluster.start(3);
+
+        assertDrainedOnReturn(false);
+    }
+
+    @Test
+    void itWorksAgainIfItIsStartedAfterItsCleanStop() {
+        var stopper = new Stopper(cluster);
+        stopper.signal(List.of(3));
+        stopper.awaitExits();
+        awaitRemoval();
+        cluster.start(3);
+
+        assertDrainedOnReturn(false);
+    }
+
+    @Test
+    void anEmptyNodeOfItsNameWorks() {
+        node.wipe();
+        awaitRemoval();
+        cluster.start(3);
+
+        assertDrainedOnReturn(false);
+    }
+
+    private void awaitRemoval() {
+        cluster.await(status -> status.getNodesCount() == 3);
+    }
+
+    private void assertDrainedOnReturn(boolean drained) {
+        cluster.await(status -> status.getNodesCount() == 4);
+        cluster.world.runFor(millis(10_000));
+        ClusterStatus status = cluster.status(0).orElseThrow();
+        assertThat(status.getNodes(3).getDraining()).isEqualTo(drained);
+        assertThat(status.getNodes(3).getDrained()).isEqualTo(drained);
+        assertThat(status.getProblemsList()).isEmpty();
+    }
+}
