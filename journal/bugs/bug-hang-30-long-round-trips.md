@@ -7,7 +7,7 @@
 | Cause | Fix |
 |---|---|
 | A gateway serves for 850 ms from the proof of a majority that a cut brings. With a poll, a beat and the commits on its way, that proof is five round trips old before the next comes. | Beyond 50 ms the leader tells each gateway its distance. The gateway then times its pings, and discounts the proof's way as far as most members have answered those. So a minority still refuses within a second. |
-| A proposal was repeated after 400 ms. The first then committed, and was not published, since it was no longer the newest. The repeat held up the next proposal, which took as long again. Any commit that is so slow had this effect. | No proposal is repeated. Raft commits it or deposes the leader. |
+| A proposal was repeated after 400 ms. The first then committed, and was not published, since it was no longer the newest. The repeat held up the next proposal, which took as long again. Any commit that is so slow had this effect. | A repeat is the very same entry, and waits two round trips longer. |
 | Once the cluster served, all its time counted as an outage, so no mark would have expired. | The bounds of an outage grow by three of the leader's lasting round trips. |
 
 By calculation, tighter sums in the cut alone would have reached 180 ms. A longer term would have broken the promise of one second.

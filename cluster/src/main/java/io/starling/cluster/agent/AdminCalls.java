@@ -49,7 +49,13 @@ final class AdminCalls implements AdminPort {
     private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
-    AdminCalls(Env env, Leadership leadership, Founding founding, Rescue rescue, DrainFile drainFile, Supplier<String> ownView) {
+    AdminCalls(
+            Env env,
+            Leadership leadership,
+            Founding founding,
+            Rescue rescue,
+            DrainFile drainFile,
+            Supplier<String> ownView) {
         this.ownView = ownView;
         this.env = env;
         this.leadership = leadership;
@@ -78,7 +84,8 @@ final class AdminCalls implements AdminPort {
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
         Runnable call = () -> start(AdminCall.newBuilder().setDrain(request).setIncarnation(env.incarnation()), reply);
-        boolean isOwnStop = request.getBrief() && request.getNode().equals(env.self().node());
+        boolean isOwnStop =
+                request.getBrief() && request.getNode().equals(env.self().node());
         env.execute(isOwnStop ? () -> drainFile.onStop(call) : call);
     }
 

@@ -47,6 +47,9 @@ final class DrainFile {
     private void save(long cluster, Runnable then) {
         lane = lane == null ? env.newLane(NAME) : lane;
         Disk disk = env.disk();
-        lane.submit(() -> RecordFile.write(disk, NAME, ByteBuffer.allocate(Long.BYTES).putLong(0, cluster)), then);
+        lane.submit(
+                () -> RecordFile.write(
+                        disk, NAME, ByteBuffer.allocate(Long.BYTES).putLong(0, cluster)),
+                then);
     }
 }

@@ -1,9 +1,5 @@
 package io.starling.cluster.agent;
 
-import java.util.OptionalLong;
-import java.util.Optional;
-import io.starling.cluster.wire.Distance;
-import io.starling.cluster.wire.OwnMajority;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -11,8 +7,10 @@ import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.wire.Distance;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.OwnMajority;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Shard;
@@ -21,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -137,7 +137,9 @@ final class Reach {
     }
 
     private void tell(int slot, Report.Builder report) {
-        env.send(new Address(env.self().node(), slot), Envelope.newBuilder().setReport(report).build());
+        env.send(
+                new Address(env.self().node(), slot),
+                Envelope.newBuilder().setReport(report).build());
     }
 
     private void tick() {

@@ -1,9 +1,9 @@
 package io.starling.cluster.cuts;
 
-import io.starling.cluster.wire.OwnMajority;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.Unready.Cause;
 import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.OwnMajority;
 import io.starling.cluster.wire.View;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -40,12 +40,19 @@ public final class Lease {
      * @param refusingNanos when it began to refuse, or will if nothing more is heard
      * @param unreadyNanos the same for being unready, which a drain is too
      */
-    private record State(@Nullable View view, @Nullable Cut cut, @Nullable OwnMajority own, String cutOff, long refusingNanos, long unreadyNanos) {
+    private record State(
+            @Nullable View view,
+            @Nullable Cut cut,
+            @Nullable OwnMajority own,
+            String cutOff,
+            long refusingNanos,
+            long unreadyNanos) {
         long majorityNanos() {
             long byCutNanos = cut == null ? 0 : cut.getAskedNanos() - cut.getMajorityAgeNanos();
             return own == null
                     ? byCutNanos
-                    : byCutNanos + Math.max(0, Math.min(own.getNanos() - byCutNanos, TRIPS_PER_PROOF * own.getTripNanos()));
+                    : byCutNanos
+                            + Math.max(0, Math.min(own.getNanos() - byCutNanos, TRIPS_PER_PROOF * own.getTripNanos()));
         }
 
         Optional<Unready> unready(long nowNanos) {
@@ -110,7 +117,8 @@ public final class Lease {
         long endNanos = next.majorityNanos() + TERM_NANOS;
         state = next.refusal(now).isPresent()
                 ? next
-                : new State(view, cut, own, cutOff, endNanos, next.unready(now).isPresent() ? next.unreadyNanos : endNanos);
+                : new State(
+                        view, cut, own, cutOff, endNanos, next.unready(now).isPresent() ? next.unreadyNanos : endNanos);
     }
 
     /** Why new callers should go elsewhere, or empty if the node is ready. */

@@ -143,8 +143,9 @@ final class Checkpoints {
 
     private boolean saveNextStranded() {
         if (strandedAreAwaited) {
-            Optional<ShardCopy> next =
-                    Streams.stream(copies).filter(copy -> copy.stranded && canBeSaved(copy)).findFirst();
+            Optional<ShardCopy> next = Streams.stream(copies)
+                    .filter(copy -> copy.stranded && canBeSaved(copy))
+                    .findFirst();
             strandedAreAwaited = next.isPresent();
             next.ifPresent(copy -> new Saving(copy, true).writeSlice());
         }

@@ -1,10 +1,10 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.manager.members.Membership;
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Links;
+import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.CopyRoom;
 import io.starling.cluster.manager.roles.Feeders;
@@ -116,7 +116,9 @@ final class Drains {
             return news.getVotersList().contains(name) || !wantedVoters.contains(name);
         }
         return configuration.hasLeft(member)
-                && roll.of(member).flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level())).isEmpty()
+                && roll.of(member)
+                        .flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level()))
+                        .isEmpty()
                 && !news.getVotersList().contains(name)
                 && !news.getLaggingVotersList().contains(name)
                 && lackOfMajority(news, answering(rest(member)), rest(member).size())

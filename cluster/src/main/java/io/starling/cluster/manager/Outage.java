@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import java.util.Optional;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.placement.Round;
@@ -9,6 +8,7 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +58,8 @@ final class Outage {
     }
 
     private String describe(List<Integer> unserved) {
-        Optional<Integer> atRisk = unserved.stream().filter(shard -> !hasAllTables(shard)).findFirst();
+        Optional<Integer> atRisk =
+                unserved.stream().filter(shard -> !hasAllTables(shard)).findFirst();
         int shard = atRisk.orElse(unserved.get(0));
         String advice = atRisk.isPresent()
                 ? "one of them must return with its disk, or finish reading it. If all are gone for good, see `starling recover`."
@@ -84,8 +85,7 @@ final class Outage {
 
     /** A copy that is merely behind starts no outage, and ends none. */
     private boolean isServed(int shard) {
-        for (NodeRecord node :
-                configuration.membersAmong(keepersOf(shard))) {
+        for (NodeRecord node : configuration.membersAmong(keepersOf(shard))) {
             Contact contact = roll.of(node).orElse(null);
             if (contact != null
                     && node.getHealth() != NodeRecord.Health.SILENT

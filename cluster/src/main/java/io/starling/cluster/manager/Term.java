@@ -1,7 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.manager.members.Membership;
-import io.starling.cluster.wire.Distance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +11,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.manager.members.Witnesses;
@@ -22,6 +21,7 @@ import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.Distance;
 import io.starling.cluster.wire.Elected;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Heartbeat;
@@ -409,7 +409,9 @@ final class Term {
         roll.of(node).filter(contact -> lacksView(node, contact)).ifPresent(contact -> addView(poll, node, contact));
         NodeRecord member = configuration.member(node);
         if (member != null) {
-            roll.of(node).flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level())).ifPresent(poll::setDrained);
+            roll.of(node)
+                    .flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level()))
+                    .ifPresent(poll::setDrained);
         }
         if (member != null && Configuration.isGateway(member)) {
             addAges(poll);

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * all beats that arrived before it was proposed: whatever was committed before they were sent precedes it.
  */
 final class Cutter {
+    private static final long RETRY_NANOS = MILLISECONDS.toNanos(400);
     /** While nothing waits for a cut, but subscribers must learn that their results are fresh. */
     private static final long WATCHED_NANOS = MILLISECONDS.toNanos(50);
 
@@ -76,12 +77,13 @@ final class Cutter {
     private long previousSnapshot;
 
     private long proposedNanos;
+    private long retryNanos;
     private long publishedNanos;
     private boolean committedAny;
     private long firstPublishedNanos;
 
     private record Proposal(
-            long nonce,
+            StateEntry entry,
             long previous,
             long majorityAgeNanos,
             Map<String, GatewayLogs.Asked> asked,
@@ -188,7 +190,7 @@ final class Cutter {
         logs.onCommitted();
         Proposal own = proposal;
         proposal = null;
-        if (own != null && own.nonce == entry.getNonce()) {
+        if (own != null && own.entry.getNonce() == entry.getNonce()) {
             meters.onCommitted(state.snapshot(), env.nanos() - proposedNanos);
             clock.onCommitted();
             publish(own);
@@ -197,19 +199,15 @@ final class Cutter {
         manager.onApplied(entry);
     }
 
-    /**
-     * Proposes the next cut if it is time, and makes sure of being called again when it will be. A proposal is never
-     * repeated: Raft commits it, or ends this spell.
-     */
+    /** Proposes the next cut if it is time, and makes sure of being called again when it will be. */
     void advance() {
-        if (proposal != null) {
-            return;
-        }
         long now = env.nanos();
         Advice advice = manager.advice();
-        long dueNanos = nextDueNanos(now);
+        long dueNanos = proposal != null ? retryNanos : nextDueNanos(now);
         if (dueNanos - now > 0) {
             timer.setAt(dueNanos);
+        } else if (proposal != null) {
+            submit(proposal, now);
         } else if (now - (advice.hasMajorityNanos() ? advice.getMajorityNanos() : electedNanos) < Lease.TERM_NANOS
                 && clock.offsetMicros().isPresent()) {
             propose(advice, now);
@@ -268,10 +266,16 @@ final class Cutter {
         // Until most members have answered a new leader, its cuts renew no lease, and gateways use what is left of
         // theirs.
         long majorityAgeNanos = advice.hasMajorityNanos() ? nowNanos - advice.getMajorityNanos() : 2 * Lease.TERM_NANOS;
-        proposal = new Proposal(entry.getNonce(), state.snapshot(), majorityAgeNanos, asked, clear);
+        proposal = new Proposal(entry.build(), state.snapshot(), majorityAgeNanos, asked, clear);
         proposedNanos = nowNanos;
-        timer.cancel();
-        consensus.propose(entry.build().toByteString());
+        submit(proposal, nowNanos);
+    }
+
+    /** A repeat is the same entry, so that a slow commit of the first is still published. A commit may take two trips. */
+    private void submit(Proposal own, long nowNanos) {
+        retryNanos = nowNanos + RETRY_NANOS + 2 * manager.advice().getTripNanos();
+        timer.setAt(retryNanos);
+        consensus.propose(own.entry.toByteString());
     }
 
     private Optional<ClearNotice> planClear(Commit.Builder commit, long time, long nowNanos) {

@@ -1,11 +1,11 @@
 package io.starling.cluster.sequencer;
 
-import java.util.concurrent.TimeUnit;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.Step;
 import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which time counts for marks and for the timers of fences. Time in which nobody could renew a claim or report
@@ -58,7 +58,8 @@ final class DowntimeJudge {
         plannedAt = snapshot;
         boolean idle = reachable
                 && snapshot - unable >= patienceMicros
-                && !logs.anyOpen(wayNanos, (log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
+                && !logs.anyOpen(
+                        wayNanos, (log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
         boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
         long unserved = previous == 0 ? 0 : snapshot - previous;
         if (unserved > breakMicros || (wasDown && !idle)) {

@@ -1,7 +1,5 @@
 package io.starling.cluster.debts;
 
-import io.starling.cluster.tickets.Herald;
-import io.starling.cluster.env.Address;
 import static io.starling.cluster.debts.Senders.report;
 import static io.starling.cluster.debts.Senders.request;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.WatchFrame;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.tickets.Herald;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

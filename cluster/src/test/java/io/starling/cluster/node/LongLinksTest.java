@@ -1,17 +1,17 @@
 package io.starling.cluster.node;
 
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import io.starling.api.v1.Write;
-import io.starling.api.v1.Mark;
-import java.util.stream.IntStream;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
 import io.starling.cluster.sim.World;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,7 +43,8 @@ class LongLinksTest {
         world.network().isolate(minority);
         world.runFor(millis(1_000));
 
-        assertThat(world.runUntil(() -> minority.stream().anyMatch(this::isReady), millis(15_000))).isFalse();
+        assertThat(world.runUntil(() -> minority.stream().anyMatch(this::isReady), millis(15_000)))
+                .isFalse();
         assertServing(all.stream().filter(node -> !minority.contains(node)).toList());
         world.network().heal();
         lengthen(tripMillis);
@@ -104,7 +105,11 @@ class LongLinksTest {
     private long claim() {
         assertThat(nodes.place("a", ++seq)).isEqualTo(Outcome.APPLIED);
         var mark = Mark.newBuilder().addAdd("claimed").setHolder("ride").setKey("ride");
-        var claim = Write.newBuilder().setOp(Write.Op.MARK).setId("car").setTtlSeconds(100).setMark(mark);
+        var claim = Write.newBuilder()
+                .setOp(Write.Op.MARK)
+                .setId("car")
+                .setTtlSeconds(100)
+                .setMark(mark);
         assertThat(nodes.write("a", claim.build())).isEqualTo(Outcome.APPLIED);
         return expires();
     }
@@ -114,7 +119,8 @@ class LongLinksTest {
     }
 
     private GetReply lookUp(String node) {
-        return nodes.<GetReply>ask(reply -> nodes.ports(node).writes().get("car", reply)).orElseThrow();
+        return nodes.<GetReply>ask(reply -> nodes.ports(node).writes().get("car", reply))
+                .orElseThrow();
     }
 
     private void start(int size, int tripMillis) {

@@ -65,19 +65,30 @@ class MissedFencesTest {
 
     private void assertThreeCopiesSoon() {
         world.runFor(millis(20_000));
-        assertThat(nodes.status("a").orElseThrow().getShardsList()).isNotEmpty().allMatch(shard -> shard.getCopies() == 3);
+        assertThat(nodes.status("a").orElseThrow().getShardsList())
+                .isNotEmpty()
+                .allMatch(shard -> shard.getCopies() == 3);
     }
 
     private void putFences(int version) {
-        List<FenceOp> ops = IntStream.range(0, 3_000).mapToObj(fence -> put(fence, version)).toList();
-        assertThat(nodes.<List<FenceResult>>ask(reply -> nodes.ports("a").fences().change(ops, reply::done)).orElseThrow())
+        List<FenceOp> ops =
+                IntStream.range(0, 3_000).mapToObj(fence -> put(fence, version)).toList();
+        assertThat(nodes.<List<FenceResult>>ask(
+                                reply -> nodes.ports("a").fences().change(ops, reply::done))
+                        .orElseThrow())
                 .allMatch(result -> result.getOutcome() == Outcome.APPLIED);
     }
 
     private static FenceOp put(int fence, int version) {
         var op = FenceOp.newBuilder();
-        op.getPutBuilder().setName("f" + fence).setVersion(version).setChannel("all")
-                .getCircleBuilder().setLon(10 + fence / 1e3).setLat(50).setMeters(20 + version);
+        op.getPutBuilder()
+                .setName("f" + fence)
+                .setVersion(version)
+                .setChannel("all")
+                .getCircleBuilder()
+                .setLon(10 + fence / 1e3)
+                .setLat(50)
+                .setMeters(20 + version);
         return op.build();
     }
 }

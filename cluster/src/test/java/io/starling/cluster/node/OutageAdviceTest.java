@@ -24,7 +24,9 @@ class OutageAdviceTest {
         assertThat(nodes.place("a", 1)).isEqualTo(Outcome.APPLIED);
 
         world.network().tap((from, to, message) -> {
-            List<Long> steps = message.getCuts().getSteps().getStepsList().stream().map(Step::getNumber).toList();
+            List<Long> steps = message.getCuts().getSteps().getStepsList().stream()
+                    .map(Step::getNumber)
+                    .toList();
             withheld = withheld == 0 && !steps.isEmpty() ? steps.get(steps.size() - 1) + 1 : withheld;
             return steps.contains(withheld) ? null : message;
         });

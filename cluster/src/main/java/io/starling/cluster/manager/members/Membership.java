@@ -339,7 +339,9 @@ public final class Membership {
     /** Whether an operator has drained the member, unless it knows that already or is stopping. */
     public static Optional<Boolean> untoldDrain(NodeRecord member, Contact contact, int level) {
         return Optional.of(member.getDrain() == NodeRecord.Drain.FULL)
-                .filter(drained -> level >= Level.SIX && !member.getLeaving() && drained != contact.beat().getDrained());
+                .filter(drained -> level >= Level.SIX
+                        && !member.getLeaving()
+                        && drained != contact.beat().getDrained());
     }
 
     /**

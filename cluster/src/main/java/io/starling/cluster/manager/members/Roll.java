@@ -1,12 +1,12 @@
 package io.starling.cluster.manager.members;
 
-import io.starling.cluster.wire.Distance;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Distance;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.ArrayList;
@@ -181,13 +181,19 @@ public final class Roll {
                 .filter(nanos -> nanos > NEAR_NANOS)
                 .max()
                 .orElse(0);
-        return Distance.newBuilder().setMajority(majority).setTripNanos(tripNanos).build();
+        return Distance.newBuilder()
+                .setMajority(majority)
+                .setTripNanos(tripNanos)
+                .build();
     }
 
     /** A gateway's distance, given the leader's, unless both are near. */
     public Optional<Distance> distanceOf(String node, Distance ofLeader) {
-        long tripNanos = Math.max(ofLeader.getTripNanos(), of(node).map(Contact::lastingTripNanos).orElse(0L));
-        return tripNanos > NEAR_NANOS ? Optional.of(ofLeader.toBuilder().setTripNanos(tripNanos).build()) : Optional.empty();
+        long tripNanos = Math.max(
+                ofLeader.getTripNanos(), of(node).map(Contact::lastingTripNanos).orElse(0L));
+        return tripNanos > NEAR_NANOS
+                ? Optional.of(ofLeader.toBuilder().setTripNanos(tripNanos).build())
+                : Optional.empty();
     }
 
     /** How long most nodes take to answer. */

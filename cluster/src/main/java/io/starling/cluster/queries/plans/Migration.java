@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.cluster.region.Strain;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Env;
@@ -8,6 +7,7 @@ import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
+import io.starling.cluster.region.Strain;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

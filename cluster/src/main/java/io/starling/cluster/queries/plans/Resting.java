@@ -116,8 +116,8 @@ final class Resting {
         plan.trouble = trouble;
         Twins twins = hosts.map().twinsOf(route.box);
         if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
-            Route twin =
-                    twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, Strain.Fill.AMPLE, nowNanos));
+            Route twin = twins.find(
+                    other -> !other.equals(route) && other.link.takeTime(trouble.load, Strain.Fill.AMPLE, nowNanos));
             if (twin != null) {
                 publisher.relocate(plan, twin, Upset.RESTED);
                 return;
@@ -140,7 +140,8 @@ final class Resting {
             }
             boolean own = trouble.cause == Cause.GATEWAY_TIME;
             double spare = trouble.fill(nowNanos).spareAt(load);
-            boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.presumedLoad(nowNanos) < spare && given < spare / 4));
+            boolean due = nowNanos - trouble.endNanos >= 0
+                    && (!own || (trouble.presumedLoad(nowNanos) < spare && given < spare / 4));
             Route route = due ? wayBack(plan, trouble, nowNanos) : null;
             if (route != null) {
                 given += own ? trouble.load : 0;

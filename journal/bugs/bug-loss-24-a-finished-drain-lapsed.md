@@ -1,0 +1,16 @@
+# A finished drain lapsed
+
+**Found by** an independent test of the operator's tools, run by a model, on real processes.
+
+**How it showed.** Three of six nodes were drained, and the command said that each could be stopped. They were paused for 12 s, rejoined, and took copies and votes again. Switching them off then lost data.
+
+**Cause.** A drain was only in the member's record, and a silent member is removed after 8 s.
+
+**Fix.** The leader tells a node of its drain, and calls it drained only once it has confirmed that. The node keeps the word in its folder, with the cluster's id, and rejoins as drained.
+`--undo` ends that, and so does a clean stop, as before. A drain that a stop itself causes, as in scaling down, is never remembered. An empty folder or a recovery starts afresh.
+
+**Cost.** A drain takes one more poll. It needs `starling upgrade`.
+
+**What is left.** A node that was silent throughout its drain never hears of it. The command then says "absent and retired", and the node joins anew if it returns.
+
+**Test.** Two cases of `LastingDrainTest` failed before the fix.
