@@ -1,7 +1,11 @@
 package io.starling.cluster.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Address;
@@ -12,15 +16,18 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.OwnMajority;
 import io.starling.cluster.wire.Poll;
+import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -38,9 +45,11 @@ final class Reach {
     private final Platform platform;
     private final Map<String, Peer> peers = new TreeMap<>();
     private List<Shard> shards = List.of();
+    private List<Region> regions = List.of();
     private List<Peer> witnesses = List.of();
     private Optional<Distance> distance = Optional.empty();
     private String told = "";
+    private String toldOfHosts = "";
     private long polledNanos;
     private boolean standsBy;
 
@@ -82,6 +91,8 @@ final class Reach {
 
     void onView(View view) {
         shards = view.getShardsList();
+        // The callers of a sole gateway have nowhere else to go for the rest of the map.
+        regions = view.getGatewaysCount() > 1 ? view.getRegionsList() : List.of();
         standsBy = !view.getStandby().isEmpty();
     }
 
@@ -153,6 +164,11 @@ final class Reach {
             told = verdict;
             tell(Address.WRITES, Report.newBuilder().setCutOff(verdict));
         }
+        String ofHosts = verdictOnHosts();
+        if (!ofHosts.equals(toldOfHosts)) {
+            toldOfHosts = ofHosts;
+            tell(Address.QUERIES, Report.newBuilder().setCutOff(ofHosts));
+        }
         peers.forEach((node, peer) -> {
             if (peer.unanswered == 0) {
                 peer.firstUnansweredNanos = now;
@@ -195,6 +211,27 @@ final class Reach {
                         && witnesses.stream().filter(Peer::isSilent).count() > witnesses.size() / 2
                 ? "The node is cut off from most nodes of its cluster. Try another node."
                 : "";
+    }
+
+    /** Unless empty, why new callers should go elsewhere, though the gateway can still take writes. */
+    private String verdictOnHosts() {
+        Set<String> lost = Maps.filterValues(peers, Peer::isOutOfReach).keySet();
+        if (lost.isEmpty()) {
+            return "";
+        }
+        return regions.stream()
+                .filter(region -> region.getPhase() == Region.Phase.SERVING)
+                .collect(groupingBy(
+                        Region::getBounds,
+                        LinkedHashMap::new,
+                        mapping(region -> region.getOwner().getNode(), toList())))
+                .values()
+                .stream()
+                .filter(lost::containsAll)
+                .findFirst()
+                .map(hosts -> "The node is cut off from " + String.join(" and ", hosts)
+                        + ", so it reaches no host of some part of the map. Try another node.")
+                .orElse("");
     }
 
     private Peer peer(String node) {

@@ -146,7 +146,7 @@ final class Planner {
         regions.plan(change, views.relays(), pace.lateness(), nowNanos);
         outage.review(change, regions.round);
         advice.setGrowthLimit(fullness.growthLimit()).addAllVoters(voters.wanted(situation));
-        voters.successor(news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
+        voters.successor(membership.links(), news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
                 .or(() -> voters.betterConnected(
                         roll,
                         membership.links(),

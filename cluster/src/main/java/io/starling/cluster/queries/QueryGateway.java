@@ -76,6 +76,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final Timer linger;
     private final Timer tick;
 
+    private volatile Optional<Unready> lackOfHosts = Optional.empty();
     private boolean cutArrived;
     private long reviewedNanos;
     private boolean ordersDue;
@@ -141,7 +142,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     @Override
     public Optional<Unready> unready() {
-        return timeline.lease.unready(env.nanos());
+        return timeline.lease.unready(env.nanos()).or(() -> lackOfHosts);
     }
 
     @Override
@@ -149,7 +150,7 @@ public final class QueryGateway implements Actor, QueryPort {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
             case CUT -> onCut(message.getCut());
-            case REPORT -> timeline.lease.onOwnMajority(message.getReport().getOwnMajority());
+            case REPORT -> onReport(message.getReport());
             case DEBTS -> newsDue |= unaudited.onWord(from, message);
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {
@@ -219,6 +220,16 @@ public final class QueryGateway implements Actor, QueryPort {
         }
         setTimers();
         mailbox.setDueSoon(awaitsCut);
+    }
+
+    private void onReport(Report report) {
+        if (report.hasOwnMajority()) {
+            timeline.lease.onOwnMajority(report.getOwnMajority());
+        } else {
+            lackOfHosts = report.getCutOff().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new Unready(Unready.Cause.CUT_OFF, report.getCutOff(), env.nanos()));
+        }
     }
 
     private void onView(View view) {

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway loses its links to many nodes, but reaches the leader and the ledger. */
 class CutOffGatewayTest {
@@ -72,9 +71,6 @@ class CutOffGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "ledger-1: a gateway that reaches most nodes, but no region of some box, stays ready",
-            withExceptions = AssertionError.class)
     void itIsUnreadyWhileItReachesNoRegionOfABox() {
         var cluster = new TestCluster(7);
         for (int node = 0; node < 7; node++) {
@@ -95,5 +91,9 @@ class CutOffGatewayTest {
         cluster.world.runFor(millis(3000));
 
         assertThat(cluster.refusal(gateway)).isPresent();
+        assertThat(cluster.place(gateway, 1, 10)).containsOnly(Outcome.APPLIED);
+        cluster.world.network().heal();
+        cluster.world.runFor(millis(500));
+        assertThat(cluster.refusal(gateway)).isEmpty();
     }
 }

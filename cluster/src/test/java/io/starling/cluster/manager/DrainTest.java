@@ -295,9 +295,6 @@ class DrainTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "members-7: a drain may move the lead to one end of a bad link, which removes the other",
-            withExceptions = AssertionError.class)
     void theLeadersDrainCostsNoNodeBehindABadLink() {
         for (int end = 1; end <= 2; end++) {
             var cluster = new TestCluster(4);

@@ -43,6 +43,10 @@ public final class Links {
                 && peers.stream().allMatch(peer -> 2 * peersOf(peer).size() <= peers.size());
     }
 
+    public boolean hasBad(String node) {
+        return !peersOf(node).isEmpty();
+    }
+
     boolean isBad(String one, String other) {
         return peersOf(one).contains(other);
     }

@@ -34,15 +34,17 @@ public final class Voters {
     }
 
     /** Only a wanted voter may succeed, since any other would hand the lead straight back. */
-    public Optional<String> successor(List<String> voters, List<String> wanted, List<String> lagging) {
+    public Optional<String> successor(Links links, List<String> voters, List<String> wanted, List<String> lagging) {
         NodeRecord own = configuration.member(self);
         if (own == null || Spread.isFit(own)) {
             return Optional.empty();
         }
+        // One with a bad link would remove the node at its other end.
         // One that has just restarted runs slow code, and is busy taking up its work.
         return configuration.membersAmong(voters).stream()
                 .filter(Spread::isFit)
-                .sorted(Comparator.comparingLong(NodeRecord::getAdmission))
+                .sorted(Comparator.comparing((NodeRecord voter) -> links.hasBad(Configuration.name(voter)))
+                        .thenComparingLong(NodeRecord::getAdmission))
                 .map(Configuration::name)
                 .filter(voter -> wanted.contains(voter) && !lagging.contains(voter))
                 .findFirst();
