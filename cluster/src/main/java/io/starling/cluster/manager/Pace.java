@@ -59,11 +59,17 @@ final class Pace {
     /** Among many boxes some are always late, for reasons that fewer writes would not mend. Their feeds merge instead. */
     private static final int BOXES_PER_LATE_ONE = 10;
 
+    /** An idle host that has not moved for so long lacks some feed altogether, and fewer writes would not bring that. */
+    private static final long STARVED_MICROS = 2_000_000;
+
     private static final Comparator<HostLag> BY_LAG = Comparator.comparingLong(HostLag::getMicros);
 
     private long version = -1;
     private long roundMillis;
     private HostLag latest = HostLag.getDefaultInstance();
+    /** Each host's first report of its present snapshot. */
+    private Map<Peer, HostLag> reachedByHost = Map.of();
+
     private boolean mostAreLate;
     private double usualSpareShare = 1;
 
@@ -160,6 +166,7 @@ final class Pace {
 
     void review(Configuration configuration, Roll roll, long timeOffsetMicros) {
         Map<Peer, HostLag> lagByHost = new HashMap<>();
+        Map<Peer, HostLag> reached = new HashMap<>();
         List<HostReport> reports = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             Contact node = roll.of(member).orElse(null);
@@ -167,18 +174,21 @@ final class Pace {
                 HostReport host = node.host();
                 if (host != null) {
                     reports.add(host);
-                    // A host that its queries make late ends the dearest, and refusing writes would not help it.
-                    lagByHost.put(
-                            member.getPeer(),
-                            host.getMostlyQueries()
-                                    ? HostLag.getDefaultInstance()
-                                    : HostLag.newBuilder()
-                                            .setSnapshot(host.getSnapshot())
-                                            .setMicros(node.lagMicros(timeOffsetMicros))
-                                            .build());
+                    HostLag lag = HostLag.newBuilder()
+                            .setSnapshot(host.getSnapshot())
+                            .setMicros(node.lagMicros(timeOffsetMicros))
+                            .build();
+                    HostLag first = reachedByHost.getOrDefault(member.getPeer(), lag);
+                    first = first.getSnapshot() == lag.getSnapshot() ? first : lag;
+                    reached.put(member.getPeer(), first);
+                    if (!host.getMostlyIdle() || lag.getMicros() - first.getMicros() < STARVED_MICROS) {
+                        // A host that its queries make late ends the dearest, and refusing writes would not help it.
+                        lagByHost.put(member.getPeer(), host.getMostlyQueries() ? HostLag.getDefaultInstance() : lag);
+                    }
                 }
             }
         }
+        reachedByHost = reached;
         onReports(reports);
         Map<String, HostLag> lagByBox = new HashMap<>();
         for (RegionRecord record : configuration.regions()) {

@@ -1,5 +1,7 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.WriterRecord;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit;
@@ -58,8 +60,7 @@ final class DowntimeJudge {
         plannedAt = snapshot;
         boolean idle = reachable
                 && snapshot - unable >= patienceMicros
-                && !logs.anyOpen(
-                        wayNanos, (log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
+                && !logs.anyOpen(wayNanos, DowntimeJudge::wantsToWrite);
         boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
         long unserved = previous == 0 ? 0 : snapshot - previous;
         if (unserved > breakMicros || (wasDown && !idle)) {
@@ -68,6 +69,10 @@ final class DowntimeJudge {
             return Snapshots.next(previous, previous);
         }
         return snapshot;
+    }
+
+    private static boolean wantsToWrite(WriterRecord log, Beat beat) {
+        return beat.getWriter() == log.getId() && (beat.getHolding() || beat.getSent() > log.getLength());
     }
 
     /** A write needs two copies of every shard, and so does a step to count as stored. */

@@ -30,6 +30,9 @@ final class GatewayLog {
     /** Without a commit for so long, it asks the ledger nodes what they lack. */
     private static final long PROBE_NANOS = MILLISECONDS.toNanos(50);
 
+    /** The sender of a write that was held back and refused comes again within this time. */
+    private static final long RETRY_NANOS = SECONDS.toNanos(1);
+
     private final Env env;
     private final CommonRows common;
     private final CopyLinks links;
@@ -51,6 +54,7 @@ final class GatewayLog {
     private boolean linksWereFull;
     private long probedNanos;
     private long committedNanos;
+    private long holdingUntilNanos;
     private long ended;
     private long sent;
     /** The last batch of this log with a live write. */
@@ -78,6 +82,7 @@ final class GatewayLog {
         loads = new Lane(false, credit);
         lanes = List.of(live, loads);
         probedNanos = env.nanos();
+        holdingUntilNanos = probedNanos;
         committedNanos = probedNanos - TicketBook.GRACE_NANOS;
     }
 
@@ -184,6 +189,7 @@ final class GatewayLog {
 
     private void post(OpenBatch batch) {
         batch.pieces.forEach(piece -> gatherSeconds.accept((batch.madeNanos() - piece.request.admittedNanos) / 1e9));
+        holdingUntilNanos = batch.madeNanos();
         lastLive = batch.lane.live ? batch.number : lastLive;
         unanswered.addLast(batch);
         uncommitted.addLast(batch);
@@ -222,7 +228,11 @@ final class GatewayLog {
                 packedNanos = piece.request.arrival.earliestNanos();
             }
         }
+        if (log != null && !(live.waiting.isEmpty() && loads.waiting.isEmpty())) {
+            holdingUntilNanos = env.nanos() + RETRY_NANOS;
+        }
         beat.setWriter(log == null ? 0 : log.getId())
+                .setHolding(env.nanos() - holdingUntilNanos < 0)
                 .setEnded(ended)
                 .setSent(sent)
                 .setLarge(!uncommitted.isEmpty() && uncommitted.getFirst().isOfLargeLiveRequest())

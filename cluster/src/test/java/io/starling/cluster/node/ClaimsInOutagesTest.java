@@ -1,5 +1,6 @@
 package io.starling.cluster.node;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,33 @@ class ClaimsInOutagesTest {
 
         assertThat(renewal).isEqualTo(Outcome.APPLIED);
         assertThat(nodes.write("b", claim("rival", false))).isEqualTo(Outcome.CONFLICT);
+    }
+
+    /** Nothing is sent meanwhile, as in a cluster that nobody writes to. */
+    @Test
+    void aClaimOutlivesTheWaitForHostsThatGetNoFeedsAndThatWaitEnds() {
+        world.network().tap((from, to, message) -> message.hasFeed() ? null : message);
+        long end = world.nanos() + millis(5000);
+        for (int seq = 1; reportCrowd(seq); seq++) {
+            assertThat(world.nanos()).isLessThan(end);
+        }
+        long expires = lookUp().getObject().getMarkExpiresOrThrow("claimed");
+        while (nodes.place("a", 2) != Outcome.APPLIED) {
+            assertThat(world.nanos()).isLessThan(end);
+        }
+
+        assertThat(lookUp().getObject().getMarkExpiresOrDefault("claimed", 0)).isGreaterThan(expires + 250_000);
+    }
+
+    /** Returns whether the reports were answered at once. */
+    private boolean reportCrowd(int seq) {
+        var request = WriteRequest.newBuilder();
+        for (int id = 0; id < 1000; id++) {
+            request.addWritesBuilder().setId("walker-" + id).setSeq(seq).setLon(13).setLat(52);
+        }
+        var answered = new AtomicBoolean();
+        nodes.ports("a").writes().write(request.build(), reply -> answered.set(true));
+        return world.runUntil(answered::get, millis(100));
     }
 
     @Test
