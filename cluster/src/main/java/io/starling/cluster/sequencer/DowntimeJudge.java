@@ -1,11 +1,11 @@
 package io.starling.cluster.sequencer;
 
-import io.starling.cluster.wire.Beat;
-import io.starling.cluster.wire.WriterRecord;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.WriterRecord;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 

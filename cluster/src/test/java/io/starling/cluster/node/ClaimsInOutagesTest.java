@@ -1,6 +1,5 @@
 package io.starling.cluster.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +73,11 @@ class ClaimsInOutagesTest {
     private boolean reportCrowd(int seq) {
         var request = WriteRequest.newBuilder();
         for (int id = 0; id < 1000; id++) {
-            request.addWritesBuilder().setId("walker-" + id).setSeq(seq).setLon(13).setLat(52);
+            request.addWritesBuilder()
+                    .setId("walker-" + id)
+                    .setSeq(seq)
+                    .setLon(13)
+                    .setLat(52);
         }
         var answered = new AtomicBoolean();
         nodes.ports("a").writes().write(request.build(), reply -> answered.set(true));
