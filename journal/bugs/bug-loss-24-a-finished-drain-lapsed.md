@@ -7,10 +7,11 @@
 **Cause.** A drain was only in the member's record, and a silent member is removed after 8 s.
 
 **Fix.** The leader tells a node of its drain, and calls it drained only once it has confirmed that. The node keeps the word in its folder, with the cluster's id, and rejoins as drained.
+A node that is silent throughout never hears of its drain, so the cluster also remembers the last 1,000 such processes.
 `--undo` ends that, and so does a clean stop, as before. A drain that a stop itself causes, as in scaling down, is never remembered. An empty folder or a recovery starts afresh.
 
 **Cost.** A drain takes one more poll. It needs `starling upgrade`.
 
-**What is left.** A node that was silent throughout its drain never hears of it. The command then says "absent and retired", and the node joins anew if it returns.
+**What is left.** A node that was retired while absent, and restarts before it has heard of that, joins anew. That is also how an operator brings a retired machine back.
 
-**Test.** Two cases of `LastingDrainTest` failed before the fix.
+**Test.** Three cases of `LastingDrainTest` failed before the fix.

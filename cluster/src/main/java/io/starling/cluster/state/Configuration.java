@@ -45,6 +45,8 @@ public final class Configuration {
     /** Oldest first. */
     private final Set<Long> drainRequests = new LinkedHashSet<>();
 
+    private final Set<Long> retired = new LinkedHashSet<>();
+
     private List<Shard> shards = Collections.nCopies(Shards.COUNT, Shard.getDefaultInstance());
     private Set<String> keepers = Set.of();
     private List<NodeRecord> gateways = List.of();
@@ -108,6 +110,7 @@ public final class Configuration {
                 .setFormat1(format1)
                 .setRelays(relays)
                 .addAllDrainRequests(drainRequests)
+                .addAllRetired(retired)
                 .addAllJoined(members.values())
                 .addAllRegions(regions.values());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -128,10 +131,9 @@ public final class Configuration {
         losses = change.hasLosses() ? change.getLosses() : losses;
         format1 = change.hasFormat1() ? change.getFormat1() : format1;
         relays = change.hasRelays() ? change.getRelays() : relays;
-        drainRequests.addAll(change.getDrainRequestsList());
-        while (drainRequests.size() > MOST_DRAIN_REQUESTS) {
-            drainRequests.remove(drainRequests.iterator().next());
-        }
+        keepLatest(drainRequests, change.getDrainRequestsList());
+        keepLatest(retired, change.getRetiredList());
+        change.getJoinedList().forEach(node -> retired.remove(node.getPeer().getIncarnation()));
         change.getDroppedRegionsList().forEach(regions::remove);
         change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
         if (change.getRemovedCount() + change.getJoinedCount() > 0) {
@@ -174,6 +176,18 @@ public final class Configuration {
     /** Whether this request to drain a node, or to undo that, is one of the latest that were carried out. */
     public boolean hasTaken(long drainRequest) {
         return drainRequests.contains(drainRequest);
+    }
+
+    /** Whether this absent process has been drained, which it may not know. */
+    public boolean hasRetired(Peer process) {
+        return retired.contains(process.getIncarnation());
+    }
+
+    private static void keepLatest(Set<Long> ids, List<Long> more) {
+        ids.addAll(more);
+        while (ids.size() > MOST_DRAIN_REQUESTS) {
+            ids.remove(ids.iterator().next());
+        }
     }
 
     void setFormat1(Format1End end) {

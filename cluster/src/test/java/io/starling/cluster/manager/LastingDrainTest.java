@@ -9,6 +9,8 @@ import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node has just been called drained, and is then away until the cluster has forgotten it. */
 class LastingDrainTest {
@@ -70,6 +72,27 @@ class LastingDrainTest {
         awaitRemoval();
         cluster.start(3);
 
+        assertDrainedOnReturn(false);
+    }
+
+    @ParameterizedTest(name = "after its removal: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDrainThatItNeverHeardOfLastsUntilItIsUndone(boolean removed) {
+        cluster.undoDrain(3);
+        assertDrainedOnReturn(false);
+        node.pause();
+        cluster.world.runFor(millis(removed ? 12_000 : 2_000));
+        cluster.drain(3);
+        awaitRemoval();
+        cluster.world.runFor(millis(10_000));
+        node.resume();
+        assertDrainedOnReturn(true);
+
+        cluster.undoDrain(3);
+        cluster.world.runFor(millis(1_000));
+        node.pause();
+        awaitRemoval();
+        node.resume();
         assertDrainedOnReturn(false);
     }
 

@@ -250,6 +250,7 @@ public final class Membership {
                         roll.silentNanos(name, nowNanos) / 1_000_000);
                 change.addRemoved(name);
                 if (member.getDrain() == NodeRecord.Drain.FULL) {
+                    remember(member, change);
                     size--;
                     countOneLess(losses);
                 } else {
@@ -280,6 +281,7 @@ public final class Membership {
             change.setAbsences(AbsenceList.newBuilder().addAllAbsences(absences));
         }
         change.addAllDrainRequests(retirements.keySet());
+        retirements.values().forEach(request -> retiredBy(request).forEach(node -> remember(node, change)));
         retirements.clear();
         proposedDrains = Map.copyOf(drains);
         words.values().removeIf(version -> version <= configuration.version());
@@ -287,6 +289,12 @@ public final class Membership {
         drains.clear();
         leavers.clear();
         requestIds.clear();
+    }
+
+    private void remember(NodeRecord retired, Reconfiguration.Builder change) {
+        if (configuration.level() >= Level.SIX && !retired.getCrowdedOut()) {
+            change.addRetired(retired.getPeer().getIncarnation());
+        }
     }
 
     /** Whether the node still reads its disk, or some copy that it had is not up to date yet, while the cluster serves without it. */
@@ -351,7 +359,13 @@ public final class Membership {
     private NodeRecord.Drain inheritedDrain(Contact contact) {
         NodeRecord before = configuration.member(Configuration.name(contact.node()));
         if (before == null) {
-            return contact.beat().getDrained() ? NodeRecord.Drain.FULL : NodeRecord.Drain.NONE;
+            boolean drained = contact.beat().getDrained()
+                    || configuration.hasRetired(contact.node().getPeer())
+                    || retirements.values().stream()
+                            .flatMap(request -> retiredBy(request).stream())
+                            .anyMatch(
+                                    node -> node.getPeer().equals(contact.node().getPeer()));
+            return drained ? NodeRecord.Drain.FULL : NodeRecord.Drain.NONE;
         }
         return drainOf(before) == NodeRecord.Drain.FULL
                         && !isCrowdedOut(before)
