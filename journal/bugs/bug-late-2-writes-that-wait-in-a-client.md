@@ -19,3 +19,4 @@ Reports that memory or `maxIds` refuses are left out, with the writes behind the
 **Behind refused tags.** At 140% of the memory, a plain report that waited behind a refused new set of tags was left out too, though it would have applied.
 From level 6 the ledger tells whether a refused report's object is present, and the reply then says `laterMayFit`. The clients count what waits behind such a one, so results are stale until they give it up.
 `GrowthTest` and each client's tests above have a case for it.
+Refusals for visits that fill the memory left that word out, though a later report outside the fences would apply. They now give it too (`FencesTest.tooManyVisitsWaitOrAreRefusedUntilTheirFencesGo`).

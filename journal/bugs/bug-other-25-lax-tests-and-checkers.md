@@ -36,8 +36,8 @@ Each expected failure has a twin that bounds today's cost, and a line in the [kn
 
 `ForwardFaultsIT` kills a forwarder, its broker and its node. `RecoveredSpacesTest` recovers spaces and a forwarder's position. `SeveralAddressesIT` looks up a name whose first address is silent. `UpkeepInFaultsTest` strikes bookmarks and `forget` with five kinds of fault. None found a bug. The balancers' check says when its own stalls make a missed limit inconclusive.
 
-The fault scripts' pauses can fail with `TRIED_UNMARKED`, by the known issue of unheard nodes. Listing a paused gateway as cut off was undone, since it also excused what that gateway refuses after it wakes.
+Nobody hears a paused gateway, so the scripts' pauses could fail with `TRIED_UNMARKED`. Listing it as cut off was undone, since that also excused what it refuses after it wakes. Its writes now count from the pause's end (a case in `VerdictTest`).
 
-**Tried and failed.** CI does not run `verify/partitions`. On four busy cores, three runs of five reported `MINORITY_ANSWERED`. In the record that was examined, the progress had been made 3 s before the cut and had sat in a backlog. Allowing for the recorder's own stalls did not cure that, and was undone. `VerdictTest.progressFromBeforeACutIsNoAnswerOfAMinority` is expected to fail.
+On four busy cores, three of five runs of `verify/partitions` reported `MINORITY_ANSWERED`. In the record that was examined, the progress had been made 3 s before the cut and had sat in a backlog. Allowing for the recorder's own stalls did not cure that. Progress is now dated by the newest ping or watch that its stream has answered, as other answers are by their requests (`VerdictTest.progressFromBeforeACutIsNoAnswerOfAMinority`, and two planted errors). CI does not run that script.
 
 **Still missing.** Neither the random simulation nor `verify` uses sources or `forget`. The simulation checks no `until` for renewals without a key.

@@ -174,6 +174,9 @@ final class Cutter {
 
     void onAdvice(LeaderMessage message) {
         manager.onAdvice(message);
+        if (manager.advice().hasMajorityNanos()) {
+            speakers.onMajority(manager.advice().getMajorityNanos());
+        }
         timetable.setRoundNanos(Math.max(1, manager.advice().getRoundNanos()));
         if (manager.change().isPresent()) {
             timetable.wantBy(env.nanos() + timetable.roundNanos());

@@ -65,6 +65,7 @@ public final class Speakers {
     private final List<String> lateStandbys = new ArrayList<>();
     private long ledNanos;
     private long plannedNanos;
+    private long majorityNanos;
     private boolean inherited;
 
     public Speakers(long nowNanos) {
@@ -90,7 +91,13 @@ public final class Speakers {
     public void onElected() {
         inherited = false;
         plannedNanos = ledNanos;
+        majorityNanos = ledNanos;
         speakers.values().removeIf(speaker -> ledNanos - speaker.arrivedNanos > SILENCE_NANOS);
+    }
+
+    /** Takes when the leader was last in touch with most members. */
+    public void onMajority(long nanos) {
+        majorityNanos = nanos;
     }
 
     /** Returns whether a cut should tell of it at once. */
@@ -135,6 +142,9 @@ public final class Speakers {
         plannedNanos = nowNanos;
         ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time);
         speakers.values().forEach(speaker -> add(speaker, notice, commit, nowNanos));
+        if (mayBeCutOff(nowNanos)) {
+            notice.setAgeNanos(Math.max(notice.getAgeNanos(), nowNanos - majorityNanos));
+        }
         lateStandbys.clear();
         slowStandbys.forEach((node, wayNanos) -> {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), wayNanos));
@@ -144,6 +154,14 @@ public final class Speakers {
         });
         commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
         return notice;
+    }
+
+    /** A node that has fallen silent may be with the majority, until that has answered again. */
+    private boolean mayBeCutOff(long nowNanos) {
+        return speakers.values().stream()
+                .anyMatch(speaker -> !speaker.isAwaited(nowNanos)
+                        && !speaker.word.getLast()
+                        && majorityNanos - speaker.heardNanos < SILENCE_NANOS);
     }
 
     /** The nodes that made the last cut stale. */

@@ -14,12 +14,15 @@ import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -256,6 +259,24 @@ class UnheardFailuresTest {
         senders.run(160);
         assertThat(senders.run(1000)).containsOnly(true);
         assertThat(senders.run(400, () -> intake.readNanos = port.nanos())).endsWith(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aLeaderWithMostVotersButFewNodesDoesNotTakeTheOthersForDead(int phaseMs) {
+        var senders = new Senders(3);
+        for (String name : List.of("n3", "n4")) {
+            var onlyHost =
+                    new NodeSettings(name, senders.all, "", name, "", 1, EnumSet.noneOf(NodeSettings.Role.class));
+            new Operator().start(onlyHost, senders.world.node(name), Level.unstored(), () -> {});
+        }
+        senders.run(5000 + phaseMs);
+        senders.world.network().isolate(List.of(senders.leader, senders.bystander));
+
+        senders.refuse(report("car", 1));
+        senders.run(460);
+
+        assertThat(senders.run(1000)).containsOnly(true);
     }
 
     @Test

@@ -71,7 +71,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
     }
 
     @Override
-    public void onProgress(Event event, Progress progress, long pingMicros) {
+    public void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {
         Fresh previous = freshByGateway.remove(event.source());
         if (previous != null) {
             checkFresh(previous, event.got());
@@ -88,7 +88,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
             freshByGateway.put(
                     event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS));
         }
-        outages.onProgress(event, !progress.getStale());
+        outages.onProgress(event, madeAfterMicros, !progress.getStale());
     }
 
     @Override

@@ -70,7 +70,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
     }
 
     @Override
-    public void onProgress(Event event, Progress progress, long pingMicros) {
+    public void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {
         onShown(event, progress.getSnapshot(), List.of());
     }
 

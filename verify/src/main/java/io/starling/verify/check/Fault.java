@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * Something that was done to the cluster, in milliseconds since 1970 on the recorder's clock.
  *
- * @param cutOff the gateways that could not reach a majority for the whole of that time
+ * @param cutOff the gateways that could not reach a majority for the whole of that time. For a pause, those that were
+ *     stopped within it.
  */
 public record Fault(long startMillis, long endMillis, String name, List<String> cutOff) {
     /** Reads lines of {@code START END NAME [GATEWAY...]}, with times in seconds since 1970. */
@@ -26,6 +27,10 @@ public record Fault(long startMillis, long endMillis, String name, List<String> 
         }
         faults.sort((one, other) -> Long.compare(one.startMillis, other.startMillis));
         return faults;
+    }
+
+    boolean isPause() {
+        return name.equals("pause") || name.startsWith("pause:");
     }
 
     private static long millis(String seconds) {

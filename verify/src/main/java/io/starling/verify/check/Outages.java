@@ -68,8 +68,8 @@ final class Outages {
         }
     }
 
-    void onProgress(Event event, boolean fresh) {
-        probe(event, "marked stale", fresh);
+    void onProgress(Event event, long madeAfterMicros, boolean fresh) {
+        probe(event, madeAfterMicros, "marked stale", fresh);
     }
 
     List<String> describe() {
@@ -140,6 +140,10 @@ final class Outages {
     }
 
     private void probe(Event event, String service, boolean served) {
+        probe(event, event.sent(), service, served);
+    }
+
+    private void probe(Event event, long madeAfterMicros, String service, boolean served) {
         if (event.source().equals(Event.CLIENT)) {
             return;
         }
@@ -148,7 +152,8 @@ final class Outages {
                 .probe(event.sent(), served);
         for (Fault fault : faults) {
             if (fault.cutOff().contains(event.source().replace(Event.WEB_SOCKET, ""))
-                    && event.sent() > micros(fault.startMillis()) + REFUSE_WITHIN_MICROS
+                    && !fault.isPause()
+                    && madeAfterMicros > micros(fault.startMillis()) + REFUSE_WITHIN_MICROS
                     && event.got() < micros(fault.endMillis())) {
                 findings.count("exchanges with cut-off gateways");
                 if (served) {

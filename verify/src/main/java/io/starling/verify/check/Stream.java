@@ -33,8 +33,13 @@ final class Stream {
         /** The query has no unsent change up to the snapshot. */
         default void onUnchanged(Event event, Standing standing, long snapshot) {}
 
-        /** The time is when the ping that it answers was sent, or -1. */
-        default void onProgress(Event event, Progress progress, long pingMicros) {}
+        /**
+         * The stream has told of its progress.
+         *
+         * @param pingMicros when the ping that it answers was sent, or -1
+         * @param madeAfterMicros when the newest ping or watch was sent that the stream has answered so far
+         */
+        default void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {}
 
         default void onViolation(Violation kind, Event event, String detail) {}
     }
@@ -67,6 +72,7 @@ final class Stream {
     private final Map<Integer, Standing> byNumber = new TreeMap<>();
     private final Map<Long, Long> pingMicros = new HashMap<>();
     private long progressed;
+    private long madeAfterMicros;
 
     Stream(Claims claims) {
         this.claims = claims;
@@ -107,6 +113,7 @@ final class Stream {
             claims.onViolation(Violation.BROKEN_STREAM, event, "unexpected receipt " + receipt);
             return;
         }
+        madeAfterMicros = Math.max(madeAfterMicros, standing.askedMicros);
         byNumber.values().removeIf(old -> old.watch.getName().equals(receipt.getName()));
         byNumber.put(receipt.getNumber(), standing);
     }
@@ -177,6 +184,7 @@ final class Stream {
         if (pinged < 0 && progress.getPong() != 0) {
             claims.onViolation(Violation.FALSE_PONG, event, "no ping had the token " + progress.getPong());
         }
-        claims.onProgress(event, progress, pinged);
+        madeAfterMicros = Math.max(madeAfterMicros, pinged);
+        claims.onProgress(event, progress, pinged, madeAfterMicros);
     }
 }

@@ -7,6 +7,7 @@ import io.starling.verify.fresh.DueWrites;
 import io.starling.verify.history.Event;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Picks the attempts from which a write counts for freshness. */
 final class Tries {
@@ -28,8 +29,9 @@ final class Tries {
         }
         return write.attempts.stream()
                 .map(Attempt::event)
-                .filter(event -> isCall(event) || (event.succeeded() && !wasCutOff(event)))
-                .map(event -> new DueWrites.Try(event.sent(), isCall(event) ? event.sent() : event.reached()))
+                .filter(event -> isCall(event)
+                        || (event.succeeded() && faultsAround(event).allMatch(Fault::isPause)))
+                .map(event -> new DueWrites.Try(event.sent(), isCall(event) ? event.sent() : awakeMicros(event)))
                 .toList();
     }
 
@@ -46,12 +48,19 @@ final class Tries {
         return event.source().equals(Event.CLIENT);
     }
 
+    /** A paused node gets its requests when it wakes. */
+    private long awakeMicros(Event request) {
+        return faultsAround(request)
+                .mapToLong(pause -> (pause.endMillis() - startMillis) * 1000)
+                .reduce(request.reached(), Math::max);
+    }
+
     /** The others cannot tell a node that they do not hear from one that has died with nothing to do. */
-    private boolean wasCutOff(Event request) {
+    private Stream<Fault> faultsAround(Event request) {
         long fromMillis = startMillis + request.sent() / 1000;
         long toMillis = startMillis + (request.reached() + DueWrites.FRESH_MICROS) / 1000;
         return faults.stream()
-                .anyMatch(fault -> fault.cutOff().contains(request.source())
+                .filter(fault -> fault.cutOff().contains(request.source())
                         && fault.startMillis() <= toMillis
                         && fault.endMillis() >= fromMillis);
     }

@@ -257,6 +257,11 @@ final class Script {
         return this;
     }
 
+    Script paused(long millis) {
+        faults.add(new Fault(nowMicros / 1000, nowMicros / 1000 + millis, "pause:voter", List.of(GATEWAY)));
+        return this;
+    }
+
     Verdict verdict() {
         events.add(Event.noted(Kind.END, "", nowMicros, nowMicros, ""));
         return Verdict.of(events::forEach, faults);

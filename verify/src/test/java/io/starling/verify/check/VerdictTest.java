@@ -36,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case is one history in two versions: a right one, which must pass, and one with a planted violation. */
 class VerdictTest {
@@ -508,6 +507,29 @@ class VerdictTest {
                         TRIED_UNMARKED,
                         (s, bad) -> refused(bad ? s : s.cutOff(500)).sleep(600).glance(20, false)),
                 new Case(
+                        "a paused gateway's refusal counts from its waking",
+                        TRIED_UNMARKED,
+                        (s, bad) ->
+                                refused(s.paused(3000)).sleep(bad ? 3510 : 3490).glance(20, false)),
+                new Case(
+                        "a cut-off gateway's pong is fresh",
+                        MINORITY_ANSWERED,
+                        (s, bad) -> s.watch(all(), true)
+                                .result(20, A, B)
+                                .cutOff(5000)
+                                .sleep(bad ? 1001 : 990)
+                                .ping(1)
+                                .sleep(600)
+                                .progress(20, 1)),
+                new Case(
+                        "a cut-off gateway's progress is fresh without a pong",
+                        MINORITY_ANSWERED,
+                        (s, bad) -> s.cutOff(5000)
+                                .sleep(bad ? 1001 : 990)
+                                .watch(all(), true)
+                                .sleep(600)
+                                .progress(20, 0)),
+                new Case(
                         "a cut-off gateway answers",
                         MINORITY_ANSWERED,
                         (s, bad) -> s.cutOff(5000).sleep(bad ? 1001 : 990).absent("c", 20)),
@@ -542,9 +564,6 @@ class VerdictTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "progress is dated by its arrival, however long a backlog has held it up",
-            withExceptions = AssertionError.class)
     void progressFromBeforeACutIsNoAnswerOfAMinority() {
         Script script = twoObjects().watch(all(), true).result(20, A, B).ping(1).sleep(2000);
 

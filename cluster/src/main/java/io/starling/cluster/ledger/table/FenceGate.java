@@ -39,7 +39,7 @@ final class FenceGate {
                 : row.op == Write.Op.RESTORE_VALUE ? !fences.isBusy() : fences.hasTimeFor(slot);
         if (fences.isCrowded()
                 && (inTime ? mayAddVisits(table, slot, row, bytes) : moves && fences.visitCountOf(slot) == 0)) {
-            exceptions.refuse();
+            exceptions.refuse(table, slot, row);
         } else if (!inTime) {
             fences.heldUp.add(hashOfId(row, bytes));
             exceptions.refuseAsBusy();

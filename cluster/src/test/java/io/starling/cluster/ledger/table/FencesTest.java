@@ -204,6 +204,9 @@ class FencesTest {
 
         write(table, numbered(1000, "id:'%d' seq:2" + INSIDE));
         assertThat(table.outcomes).contains(Outcome.APPLIED, Outcome.REFUSED);
+        assertThat(table.rows.laterMayFit)
+                .as("whether a report outside the fences may apply")
+                .isTrue();
         IntStream.range(0, 100).forEach(i -> pass(SECOND));
         assertThat(table.rows.table.weight()).isLessThan(ceiling * 5 / 4);
 
