@@ -11,3 +11,18 @@
 **Why not equal shares.** They would lower the limits of a cluster that works today. A rule that looks at what others hold would let a restore fail by the order of its spaces. Two spaces that both take all they can still leave a third nothing.
 
 **Cost.** With several spaces, fences can take a quarter more memory. A partition's next reader repeats the records that waited for over 5 s. The limits of fences, forwarders and sources change with level 6.
+
+## The retention of events
+
+**How it showed.** On real nodes with 20 MB for events, one space's flood left another 92 of its 400 events.
+
+**Cause.** A file holds all spaces' events of a shard, and a full store deleted the oldest.
+
+**Fix.** From three quarters full, `Thinning` takes the oldest events of the space that has most out of their file. The record names that space, so its readers get 410, also at a node that fetches the record later.
+Small remainders join the file before them. Separate files for each space would have changed the format, the repair and the handover.
+
+The first version counted one file in each job. After several quick restarts the flood outran that, so a job now counts up to 16 MiB.
+
+**Cost.** With several spaces, events take three quarters of their room. A store that is over half full reads each file once more, and all after a start. A burst that fills the last quarter faster than the disk thins still deletes whole files.
+
+**Test.** `ThinningTest`, which fails without it. On real nodes the quiet space kept all 400, also through a kill of all nodes.

@@ -3,6 +3,7 @@ package io.starling.cluster.ledger;
 import io.starling.api.v1.Fence;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.events.EventCopy;
 import io.starling.cluster.ledger.events.EventRepair;
@@ -122,6 +123,9 @@ final class FenceService {
         members.tick();
         catalogRepair.tick();
         store.prune();
+        if (env.level().current() >= Level.SIX && store.catalog.spaces.lastNumber() > 0) {
+            store.events.shareRoom();
+        }
         store.events.trim(backlog.head().getSnapshot(), TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos));
         reviewEvents();
     }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits, staleness and deletion, on three simulated nodes. */
 class SpaceLimitsTest extends ThreeNodes {
@@ -184,6 +185,19 @@ class SpaceLimitsTest extends ThreeNodes {
 
         assertThat(applied(write("a", "small", 0, 8))).isEqualTo(8);
         assertThat(applied(write("b", "small", 10, 20))).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-22: a broken link is noticed only after 1.25 s",
+            withExceptions = AssertionError.class)
+    void theLimitsHoldJustAfterALinkHasBroken() {
+        put(named("few").setStandingQueries(1));
+        List<String> pair = followers();
+        world.network().cut(pair.get(0), pair.get(1));
+        watch(pair.get(0), "few", 1);
+
+        assertThat(watch(pair.get(1), "few", 1).errors).doesNotContain("");
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
 import io.starling.cluster.wire.EventsFrom;
 import io.starling.cluster.wire.ShardEvents;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,9 @@ import java.util.List;
 final class ChannelReader implements PieceFile.Seeker {
     /** A reader of a quiet channel gets an answer after so much of the others. */
     private static final int MOST_PASSED_BYTES = 512 << 10;
+
+    /** If its very next event may have been taken out by {@link Thinning}, a snapshot up to which that is so. */
+    long thinnedThrough;
 
     private final String channel;
     private final EventsFrom from;
@@ -32,6 +36,11 @@ final class ChannelReader implements PieceFile.Seeker {
     /** Returns whether it wants the next record. */
     @Override
     public boolean test(EventRecord record) {
+        long thinned = record.getThinnedOrDefault(SpacePrefix.spaceOf(channel), 0);
+        if (thinned > through) {
+            thinnedThrough = through == from.getAfter() && events.isEmpty() ? thinned : 0;
+            return false;
+        }
         for (EventRun run : record.getRunsList()) {
             if (run.getSnapshot() > through && run.getChannel().equals(channel)) {
                 through = run.getSnapshot() - 1;

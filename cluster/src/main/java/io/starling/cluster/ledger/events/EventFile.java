@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,6 +41,10 @@ final class EventFile {
 
     /** Where it breaks off, while the sound records behind that are being copied. */
     OptionalLong damage = OptionalLong.empty();
+
+    /** Null until {@link Thinning} has read it. */
+    @Nullable
+    SpaceTally tally;
 
     // For the lane alone.
     private String name;
@@ -65,6 +70,13 @@ final class EventFile {
         through = after;
         name = String.format(Locale.ROOT, "events-%02d-%018d", shard, after);
         starts = new LongArrayList(new long[] {after});
+    }
+
+    /** One that a start deletes, unless it has been closed. */
+    static EventFile unfinished(int shard, long after, String kind) {
+        var draft = new EventFile(shard, after);
+        draft.name = PieceFile.UNFINISHED + kind + draft.name;
+        return draft;
     }
 
     /** The file of this name if it is one of events and has any. One that was open is closed, and split at any damage. */
@@ -140,8 +152,7 @@ final class EventFile {
             // A power cut may have kept this copy from an earlier try, and undone the cut that followed it.
             disk.delete(closedName(shard, stretch.after, stretch.through));
         }
-        var copy = new EventFile(shard, stretch.after);
-        copy.name = PieceFile.UNFINISHED + copy.name;
+        EventFile copy = unfinished(shard, stretch.after, "");
         try (Disk.File open = disk.reread(name);
                 Disk.File target = disk.open(copy.name)) {
             ByteBuffer piece = ByteBuffer.allocate((int) Math.min(Pieces.BYTES, stretch.end - stretch.start));
@@ -182,6 +193,29 @@ final class EventFile {
             size = Records.append(open, size, ByteBuffer.wrap(record.toByteArray()));
         }
         note(record.getThrough(), size);
+    }
+
+    /** For one that is not listed yet. */
+    void appendCopy(Disk disk, EventRecord record) {
+        append(disk, record);
+        through = record.getThrough();
+        bytes = size;
+    }
+
+    /** Returns whether its records end at just this snapshot. */
+    boolean readAll(Disk disk, long end, Consumer<EventRecord> reader) {
+        long[] reached = {after};
+        Predicate<EventRecord> each = record -> {
+            reader.accept(record);
+            reached[0] = record.getThrough();
+            return true;
+        };
+        while (reached[0] < end) {
+            if (read(disk, reached[0], end, each).isPresent()) {
+                return false;
+            }
+        }
+        return reached[0] == end;
     }
 
     void sync(Disk disk) {

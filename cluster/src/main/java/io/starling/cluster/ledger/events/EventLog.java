@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -328,16 +329,51 @@ public final class EventLog {
         });
     }
 
+    Stream<EventFile> closedFiles() {
+        return files.stream().filter(file -> file != own && file != fetched && file.damage.isEmpty());
+    }
+
+    /** Finishes a file, which then takes the place of those within it. One of them may have had its very name. */
+    void replaceBy(EventFile next) {
+        List<EventFile> replaced = closedFiles()
+                .filter(file -> next.after <= file.after && file.through <= next.through)
+                .toList();
+        long last = next.through;
+        store.onLane(
+                0,
+                disk -> {
+                    next.close(disk, last);
+                    replaced.stream()
+                            .map(EventFile::name)
+                            .filter(name -> !name.equals(next.name()))
+                            .forEach(disk::delete);
+                },
+                () -> {});
+        replaced.forEach(file -> shorten(file, file.after));
+        list(next);
+    }
+
+    /** The snapshot of the space's last event that is known to have been taken out, or 0. */
+    long thinnedThrough(int space) {
+        return files.stream()
+                .mapToLong(file -> file.tally == null ? 0 : file.tally.thinned.getOrDefault(space, 0L))
+                .reduce(0, Math::max);
+    }
+
     void delete(EventFile file) {
         cut(file, file.after);
     }
 
     private void cut(EventFile file, long last) {
+        shorten(file, last);
+        close(file);
+    }
+
+    private void shorten(EventFile file, long last) {
         recent.removeIf(record -> file.covers(record.getAfter()));
         recentBytes = recent.stream().mapToInt(EventRecord::getSerializedSize).sum();
         file.through = last;
         unchecked = true;
-        close(file);
         if (last == file.after) {
             files.remove(file);
             store.bytes -= file.bytes;

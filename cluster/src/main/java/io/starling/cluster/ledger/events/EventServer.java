@@ -9,6 +9,8 @@ import io.starling.cluster.wire.EventsFrom;
 import io.starling.cluster.wire.EventsResult;
 import io.starling.cluster.wire.RecordsAsk;
 import io.starling.cluster.wire.RecordsChunk;
+import io.starling.cluster.wire.ShardEvents;
+import io.starling.model.SpacePrefix;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -47,10 +49,17 @@ public final class EventServer {
                 int mostBytes = Math.min(ask.getMostBytes(), MOST_ANSWER_BYTES) / ask.getShardsCount();
                 var reader = new ChannelReader(ask.getChannel(), from, mostBytes);
                 LongConsumer then = keptAfter -> {
-                    result.addShards(reader.result(copy)
+                    ShardEvents.Builder found = reader.result(copy)
                             .setKeptAfter(keptAfter)
                             .setGoneThrough(keptAfter == 0 ? 0 : store.floor())
-                            .setUnexpired(keptAfter > expiredThrough.applyAsLong(from.getShard())));
+                            .setUnexpired(keptAfter > expiredThrough.applyAsLong(from.getShard()));
+                    if (reader.thinnedThrough != 0) {
+                        long gone = Math.max(
+                                reader.thinnedThrough,
+                                store.log(from.getShard()).thinnedThrough(SpacePrefix.spaceOf(ask.getChannel())));
+                        found.setKeptAfter(gone).setGoneThrough(gone);
+                    }
+                    result.addShards(found);
                     onPart.run();
                 };
                 long unbrokenAfter = ask.getSeeksOldest()

@@ -21,7 +21,7 @@ public final class EventStore {
     /** A shard's share of the retention is about so many files, since only whole ones go. */
     private static final int FILES_PER_SHARD = 16;
 
-    private static final long MOST_FILE_BYTES = 16 << 20;
+    static final long MOST_FILE_BYTES = 16 << 20;
     private static final long MOST_WAITING_BYTES = 32 << 20;
     private static final long UNWRITTEN_MICROS = TimeUnit.SECONDS.toMicros(5);
     private static final int MOST_READS = 2 * Shards.COUNT;
@@ -34,9 +34,11 @@ public final class EventStore {
     /** Of all files. */
     long bytes;
 
+    final long mostBytes;
+
     private final Disk disk;
     private final long keptMicros;
-    private final long mostBytes;
+    private final Thinning thinning = new Thinning(this);
     private final List<EventLog> logs;
     /** Until the actor takes over, the store is on the lane itself. */
     private Env.Lane lane = Env.Lane.AT_ONCE;
@@ -130,13 +132,22 @@ public final class EventStore {
         }
     }
 
+    /** For a cluster with several spaces, from level 6 on. Release 0.6.0 would take a thinned record for a whole one. */
+    public void shareRoom() {
+        thinning.review();
+    }
+
+    List<EventFile> closedFiles() {
+        return logs.stream().flatMap(EventLog::closedFiles).toList();
+    }
+
     public FenceReport.Builder describe(FenceReport.Builder report) {
         EventFile oldest = oldestFile();
         return report.setEventBytes(bytes)
                 .setKeptAfter(floor)
                 .setMostEventBytes(mostBytes)
                 .setRetentionMicros(keptMicros)
-                .setOldestEvent(oldest == null ? 0 : oldest.through);
+                .setOldestEvent(oldest == null ? 0 : Math.max(oldest.through, thinning.reached));
     }
 
     /** The node has no use for events up to this snapshot. */

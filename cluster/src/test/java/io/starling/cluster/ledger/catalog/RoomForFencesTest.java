@@ -19,6 +19,7 @@ import io.starling.model.SpacePrefix;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A space must find room for its only fence, and its first forwarder. */
 class RoomForFencesTest {
@@ -68,6 +69,20 @@ class RoomForFencesTest {
         checkState(greedy != SpacePrefix.DEFAULT);
         checkState(forward(SpacePrefix.name(greedy, "first")) == Outcome.APPLIED);
         IntStream.range(0, FenceRules.FORWARDERS).forEach(hook -> forward(SpacePrefix.name(greedy, "hook-" + hook)));
+
+        assertThat(forward("billing")).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hole-23: two spaces together can use up the forwarders of all",
+            withExceptions = AssertionError.class)
+    void twoSuchSpacesDoSoToo() {
+        begin(1);
+        for (int hook = 0; hook < FenceRules.FORWARDERS; hook++) {
+            forward(SpacePrefix.name(1, "hook-" + hook));
+            forward(SpacePrefix.name(2, "hook-" + hook));
+        }
 
         assertThat(forward("billing")).isEqualTo(Outcome.APPLIED);
     }

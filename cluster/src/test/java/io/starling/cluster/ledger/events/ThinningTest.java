@@ -1,0 +1,170 @@
+package io.starling.cluster.ledger.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Retention;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.sim.SimDisk;
+import io.starling.cluster.wire.EventList;
+import io.starling.cluster.wire.EventRecord;
+import io.starling.cluster.wire.EventRun;
+import io.starling.cluster.wire.EventsAsk;
+import io.starling.cluster.wire.EventsFrom;
+import io.starling.cluster.wire.EventsResult;
+import io.starling.cluster.wire.RecordsAsk;
+import io.starling.cluster.wire.ShardEvents;
+import io.starling.model.SpacePrefix;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One space floods a store, in which another has a few events. */
+class ThinningTest {
+    private static final String FLOOD = SpacePrefix.name(1, "c");
+    private static final String QUIET = "c";
+    private static final Retention SMALL = new Retention(Retention.DEFAULT.micros(), 8 << 20);
+
+    private final Map<String, NavigableMap<Long, ByteString>> made =
+            Map.of(FLOOD, new TreeMap<>(), QUIET, new TreeMap<>());
+    private final ArrayDeque<Runnable> jobs = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> sequels = new ArrayDeque<>();
+    private SimDisk disk = new SimDisk();
+    private EventStore store = start();
+    private long snapshot;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void onlyTheFloodLosesEventsThroughRestartsAndAtAnHeir(long seed) {
+        var random = new Random(seed);
+        for (int step = 1; step <= 3000; step++) {
+            store.log(0).add(step(random.nextInt(20), random.nextInt(10) == 0 ? 1 : 0));
+            store.log(0).sync();
+            store.shareRoom();
+            store.trim(snapshot, 0);
+            while (random.nextInt(30) > 0) {
+                Optional.ofNullable((random.nextBoolean() ? jobs : sequels).poll())
+                        .ifPresent(Runnable::run);
+            }
+            if (random.nextInt(300) == 0) {
+                jobs.forEach(Runnable::run);
+                store = start();
+            }
+        }
+
+        assertOnlyTheFloodHasAGap();
+        assertThat(store.bytes).isBetween(SMALL.bytes() / 2, SMALL.bytes());
+        assertThat(disk.list()).hasSizeLessThan(1000);
+        handOver();
+        assertOnlyTheFloodHasAGap();
+    }
+
+    @Test
+    void aFileInPiecesIsThinnedToo() {
+        EventRecord step = step(5000, 1500);
+        String name = PieceFile.nameOf(0, step);
+        Pieces.of(step).forEach(piece -> PieceFile.append(disk, name, piece));
+        store.recover(name);
+
+        store.shareRoom();
+        settle();
+        handOver();
+
+        assertOnlyTheFloodHasAGap();
+    }
+
+    private void assertOnlyTheFloodHasAGap() {
+        settle();
+        assertThat(checkedReadStart(QUIET)).isZero();
+        assertThat(checkedReadStart(FLOOD)).isPositive();
+    }
+
+    /** Returns the end of the last gap that a reader is told of. It must get all later events. */
+    private long checkedReadStart(String channel) {
+        long start = 0;
+        ByteString events = ByteString.EMPTY;
+        for (long after = 0; after < snapshot; ) {
+            var ask = EventsAsk.newBuilder()
+                    .setChannel(channel)
+                    .setMostBytes(4 << 20)
+                    .addShards(EventsFrom.newBuilder().setAfter(after));
+            List<EventsResult> results = new ArrayList<>();
+            new EventServer(store, this::copy).read(ask.build(), shard -> store.expiredThrough(), results::add);
+            settle();
+            ShardEvents found = results.get(0).getShards(0);
+            assertThat(found.getUnexpired()).isFalse();
+            start = Math.max(start, found.getKeptAfter());
+            after = Math.max(start, found.getThrough());
+            events = events.concat(found.getEvents());
+        }
+        assertThat(events.equals(ByteString.copyFrom(
+                        made.get(channel).tailMap(start, false).values())))
+                .isTrue();
+        return start;
+    }
+
+    private void handOver() {
+        var peer = new EventServer(new EventStore(disk, SMALL), this::copy);
+        disk = new SimDisk();
+        var asks = new ArrayDeque<RecordsAsk>();
+        var repair = new EventRepair(new EventStore(disk, SMALL), this::copy, () -> 0, (node, ask) -> asks.add(ask));
+        repair.tick(snapshot);
+        while (!asks.isEmpty()) {
+            peer.read(asks.remove(), chunk -> repair.onChunk("peer", chunk));
+        }
+        store = start();
+    }
+
+    private EventCopy copy(int shard) {
+        return shard == 0 ? new EventCopy(snapshot, snapshot, List.of("peer")) : null;
+    }
+
+    private EventStore start() {
+        jobs.clear();
+        sequels.clear();
+        var started = new EventStore(disk, SMALL);
+        started.useLane((job, then) -> {
+            jobs.add(() -> {
+                job.run();
+                sequels.add(then);
+            });
+        });
+        return started;
+    }
+
+    private void settle() {
+        while (!jobs.isEmpty() || !sequels.isEmpty()) {
+            (jobs.isEmpty() ? sequels : jobs).remove().run();
+        }
+    }
+
+    private EventRecord step(int furtherOfFlood, int ofQuiet) {
+        var step = EventRecord.newBuilder().setAfter(snapshot).setThrough(++snapshot);
+        step.addRuns(run(FLOOD, 1 + furtherOfFlood));
+        return (ofQuiet == 0 ? step : step.addRuns(run(QUIET, ofQuiet)))
+                .setFormat(DiskFormat.CURRENT)
+                .build();
+    }
+
+    private EventRun run(String channel, int count) {
+        var events = EventList.newBuilder();
+        for (int event = 0; event < count; event++) {
+            events.addEventsBuilder().setId(event + " of " + snapshot).setFence("f".repeat(1000));
+        }
+        ByteString encoded = events.build().toByteString();
+        made.get(channel).put(snapshot, encoded);
+        return EventRun.newBuilder()
+                .setSnapshot(snapshot)
+                .setChannel(channel)
+                .setEvents(encoded)
+                .build();
+    }
+}
