@@ -24,7 +24,6 @@ public final class EndedSpaces {
     private final BackupFile.Summary backup;
     private final SavedSpace savedDefault;
     private final Map<String, SpaceOrigin> origins = new HashMap<>();
-    private final Set<String> filled = new TreeSet<>();
 
     private EndedSpaces(Target target, BackupFile.Summary backup, SavedSpace savedDefault) {
         this.target = target;
@@ -43,17 +42,10 @@ public final class EndedSpaces {
         var ended = new EndedSpaces(target, backup, Objects.requireNonNull(saved.get(SpaceRules.DEFAULT)));
         try (var export = admin.exportAll()) {
             for (ExportPart part = export.next(); part != null; part = export.next()) {
-                ended.note(part);
+                part.getOriginsList().forEach(each -> ended.origins.put(SavedSpace.orDefault(each.getSpace()), each));
             }
         }
         return ended.among(saved);
-    }
-
-    private void note(ExportPart part) {
-        part.getOriginsList().forEach(each -> origins.put(SavedSpace.orDefault(each.getSpace()), each));
-        if (part.getObjectsCount() > 0 || !part.getFences().isEmpty()) {
-            filled.add(SavedSpace.orDefault(part.getSpace()));
-        }
     }
 
     private List<LeftOut> among(Map<String, SavedSpace> saved) {
@@ -93,14 +85,13 @@ public final class EndedSpaces {
                         || (each.getOrigin() == origin && each.getSnapshot() < backup.snapshot()));
     }
 
-    /** Whether the backup's own cluster has made the space again, and filled it with something else. */
+    /** Whether the backup's own cluster has made the space again, other than from this backup. */
     private boolean isSuccessor(Space present, SavedSpace saved) {
         boolean own = target.cluster == backup.cluster()
                 || originOf(present.getName()).getFormerList().stream()
                         .anyMatch(each -> each.getCluster() == backup.cluster());
         return own
                 && present.getMade() > backup.snapshot()
-                && filled.contains(present.getName())
                 && !takenBy(present.getName()).covers(saved.id);
     }
 

@@ -48,8 +48,10 @@ class RestoredSpacesTest {
             makeWith(node, "former");
             save(node, "backup");
             node.client.spaces().delete("rides").join();
-            makeWith(node, "next");
+            node.client.spaces().put(RIDES).join();
+            assertThat(restore(node, "backup")).isOne();
 
+            makeWith(node, "next");
             assertThat(restore(node, "backup")).isOne();
             assertThat(ids(node)).containsExactly("next");
 
