@@ -11,7 +11,7 @@
 The alert is encrypted, so it is known by its length, and only when one read ends with it. The lengths are those of OpenSSL
 and the JDK. A client that pads it otherwise is not covered.
 
-**Still open.** A node that stands by parses no HTTP, so it cannot tell whether more input is needed, and there the reply is
+**Left open, and [fixed later](bug-other-26-half-close-at-a-standby.md).** A node that stands by parses no HTTP, so it cannot tell whether more input is needed, and there the reply is
 still lost. A lost reply means `unknown`. The JDK's engine can half-close, but would change the cost of every connection, and
 was not tried.
 

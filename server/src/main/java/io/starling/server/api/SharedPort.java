@@ -15,7 +15,7 @@ import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Places;
-import io.starling.server.api.http.Goodbye;
+import io.starling.server.net.Goodbye;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.LinkEnd;

@@ -140,7 +140,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof ChannelInputShutdownEvent && !inputEnded) {
             onInputEnded(context);
         }
     }

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.function.ThrowingConsumer;
 
 /** Under TLS, a caller sends close_notify after its requests, and then reads. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -59,17 +59,23 @@ class HalfCloseTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "other-7: a node that stands by cannot tell where a request ends, so the alert ends both directions",
-            withExceptions = AssertionError.class)
-    void itGetsItsReplyThroughANodeThatStandsBy() throws Exception {
+    void itGetsItsReplyThroughANodeThatStandsBy() throws Throwable {
+        throughAStandby(node -> assertThat(repliesTo(node, REQUEST)).isEqualTo(1));
+    }
+
+    @Test
+    void responsesWithoutBodiesDoNotConfuseThatNode() throws Throwable {
+        String first = "HEAD /v1/nothing HTTP/1.1\r\n\r\n" + REQUEST.replaceFirst("\r\n", "\r\nExpect: 100-continue\r\n");
+
+        throughAStandby(node -> assertThat(repliesTo(node, first, REQUEST)).isEqualTo(2));
+    }
+
+    private void throughAStandby(ThrowingConsumer<Served> check) throws Throwable {
         var near = new ScriptedPorts();
         try (var gateway = serve(cluster);
                 var node = serve(near)) {
             near.duty = new Duty(false, List.of("127.0.0.1:" + gateway.port));
-
-            assertThat(repliesTo(node, REQUEST)).isEqualTo(1);
+            check.accept(node);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import io.starling.server.net.Goodbye;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;

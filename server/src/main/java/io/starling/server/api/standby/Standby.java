@@ -1,5 +1,6 @@
 package io.starling.server.api.standby;
 
+import io.starling.server.net.Goodbye;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -68,6 +69,10 @@ public final class Standby {
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
             flow.follow(caller);
+            Goodbye goodbye = caller.pipeline().get(Goodbye.class);
+            if (goodbye != null) {
+                caller.pipeline().addLast(new OwedReplies(caller, goodbye));
+            }
             caller.pipeline().addLast(new WriteTap(caller, link.kept));
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.

@@ -1,5 +1,6 @@
 package io.starling.server.api.standby;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -109,8 +110,13 @@ final class WriteTap extends ChannelInboundHandlerAdapter {
     }
 
     private final class Requests extends SimpleChannelInboundHandler<HttpObject> {
+        private final @Nullable OwedReplies owed = caller.pipeline().get(OwedReplies.class);
+
         @Override
         protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+            if (owed != null) {
+                owed.onRequest(part);
+            }
             if (part instanceof HttpRequest request) {
                 Form form = request.uri().equals(LiveWriters.GRPC_PATH) ? Form.MESSAGE : Form.LINES;
                 begin(ONLY_STREAM, kept.writers.spaceOf(request, caller), form);

@@ -1,4 +1,4 @@
-package io.starling.server.api.http;
+package io.starling.server.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -24,13 +24,19 @@ public final class Goodbye extends ChannelInboundHandlerAdapter {
     private static final long HEAD_START = 0x17_0303_0000L;
 
     private BooleanSupplier answering = () -> false;
+    private Runnable onInputEnded = () -> {};
     private @Nullable ChannelHandlerContext holder;
     private @Nullable ByteBuf held;
     private boolean inputEnded;
 
     /** It holds nothing until it is told whether a request has come whole, and its response has not left. */
-    void follow(BooleanSupplier isAnswering) {
+    public void follow(BooleanSupplier isAnswering) {
         answering = isAnswering;
+    }
+
+    /** The task runs if the socket's input ends behind a record that is held. */
+    public void whenInputEnds(Runnable task) {
+        onInputEnded = task;
     }
 
     @Override
@@ -64,6 +70,7 @@ public final class Goodbye extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (held != null && event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            onInputEnded.run();
         } else {
             context.fireUserEventTriggered(event);
         }
@@ -78,12 +85,12 @@ public final class Goodbye extends ChannelInboundHandlerAdapter {
         context.fireChannelInactive();
     }
 
-    boolean isHolding() {
+    public boolean isHolding() {
         return held != null;
     }
 
     /** Call it when the answering may be over, and not from within a read. */
-    void onChanged() {
+    public void onChanged() {
         if (!answering.getAsBoolean()) {
             release();
         }
