@@ -34,7 +34,7 @@ class RareRangesTest {
         for (int key = 0; key < OBJECTS; key++) {
             index.put(Report.still(key, 0, 0, 1).withFields(Map.of("a", 1.0)).toState(true, true));
         }
-        index.removeIf(key -> true);
+        index.removeIf(key -> key % 100 != 0); // The rest keep every page in use.
         index.settle(1, 0, (tag, count, meters, complete, change, offset, length) -> {});
 
         assertThat(index.bytes()).isGreaterThan(2L * Long.BYTES * OBJECTS);

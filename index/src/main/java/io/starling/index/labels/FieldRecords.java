@@ -1,5 +1,6 @@
 package io.starling.index.labels;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
 import io.starling.model.Invariant;
@@ -31,10 +32,22 @@ public final class FieldRecords {
     private long usedWords;
 
     /** By count of values. */
-    private final List<IntArrayList> free = new ArrayList<>(0);
+    private final List<Pool> pools = new ArrayList<>(0);
+
+    /** The numbers of the pages that were given back. */
+    private final IntArrayList freePages = new IntArrayList(0);
 
     private int size;
     private int lastCount;
+
+    /** The pages for one count of values. */
+    private static final class Pool {
+        final IntArrayList free = new IntArrayList(0);
+        int used;
+
+        /** With so few records in use, its empty pages are given back. */
+        int sweepAt;
+    }
 
     /** Whether an object's labels are a record, and not just a set. */
     public static boolean isRecord(int labels) {
@@ -47,10 +60,12 @@ public final class FieldRecords {
 
     /** Copies the bits of so many values. It is no user of the set or the names. */
     public int add(int set, int names, long[] bits, int from, int count) {
-        if (count >= free.size() || free.get(count).isEmpty()) {
+        if (count >= pools.size() || pools.get(count).free.isEmpty()) {
             addPage(count);
         }
-        int record = free.get(count).popInt();
+        Pool pool = pools.get(count);
+        pool.used++;
+        int record = pool.free.popInt();
         long[] page = page(record);
         page[at(record)] = Packed.of(set, names);
         for (int index = 0; index != count; index++) {
@@ -77,9 +92,13 @@ public final class FieldRecords {
     }
 
     public void free(int record) {
-        free.get(count(record)).add(record);
+        Pool pool = pools.get(count(record));
+        pool.free.add(record);
         size--;
         usedWords -= 1 + count(record);
+        if (--pool.used <= pool.sweepAt) {
+            sweep(pool);
+        }
     }
 
     /** The part of the pages that waits to be used again. */
@@ -91,7 +110,7 @@ public final class FieldRecords {
     public void fetch(int[] labels, int count) {
         touchAll(labels, 0, count);
         if (size > 0) {
-            IntArrayList next = free.get(lastCount);
+            IntArrayList next = pools.get(lastCount).free;
             touchAll(next.elements(), Math.max(0, next.size() - count), next.size());
         }
     }
@@ -131,7 +150,7 @@ public final class FieldRecords {
                 : Double.NaN;
     }
 
-    /** A page is never given back, so free ones count too. */
+    /** The free records in its pages count too. */
     long bytes() {
         return Long.BYTES * (words + size);
     }
@@ -145,23 +164,40 @@ public final class FieldRecords {
     }
 
     private void addPage(int count) {
+        int page = freePages.isEmpty() ? pageCount++ : freePages.popInt();
         Invariant.check(
-                pageCount < FIRST / PAGE_WORDS, "A region holds as many values of fields as it can. Add nodes.");
-        while (free.size() <= count) {
-            free.add(new IntArrayList(0));
+                page < FIRST / PAGE_WORDS, "A region holds as many values of fields as it can. Add nodes.");
+        while (pools.size() <= count) {
+            pools.add(new Pool());
         }
-        if (pageCount == pages.length) {
-            pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+        Pool pool = pools.get(count);
+        if (page == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * page + 1);
             counts = Arrays.copyOf(counts, pages.length);
         }
         int length = (int) Math.min(PAGE_WORDS, LEAST_PAGE_WORDS + words / 8);
-        pages[pageCount] = new long[length];
+        pages[page] = new long[length];
         words += length;
-        counts[pageCount] = (byte) count;
+        counts[page] = (byte) count;
         for (int index = length / (1 + count) - 1; index >= 0; index--) {
-            free.get(count).add(FIRST + pageCount * PAGE_WORDS + index * (1 + count));
+            pool.free.add(FIRST + page * PAGE_WORDS + index * (1 + count));
         }
-        pageCount++;
+        pool.sweepAt = pool.used / 4;
+    }
+
+    private void sweep(Pool pool) {
+        int[] freeByPage = new int[pageCount];
+        for (int i = 0; i < pool.free.size(); i++) {
+            int page = (pool.free.getInt(i) - FIRST) >>> PAGE_BITS;
+            if (++freeByPage[page] == pages[page].length / (1 + counts[page])) {
+                words -= pages[page].length;
+                pages[page] = LongArrays.EMPTY_ARRAY;
+                freePages.add(page);
+            }
+        }
+        pool.free.removeIf(record -> page(record).length == 0);
+        pool.free.trim();
+        pool.sweepAt = pool.used / 2;
     }
 
     private long[] page(int record) {
