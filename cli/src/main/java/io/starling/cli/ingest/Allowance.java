@@ -28,12 +28,12 @@ final class Allowance {
 
     private CompletableFuture<?> ask() {
         return client.status()
-                    .thenAccept(status -> records = status.getSpacesList().stream()
-                            .filter(each -> each.getName().equals(space))
-                            .filter(Space::hasWritesPerSecond)
-                            .mapToLong(each ->
-                                    Math.max(1, LongMath.saturatedMultiply(SECONDS_OF_RATE, each.getWritesPerSecond())))
-                            .findAny()
-                            .orElse(Long.MAX_VALUE));
+                .thenAccept(status -> records = status.getSpacesList().stream()
+                        .filter(each -> each.getName().equals(space))
+                        .filter(Space::hasWritesPerSecond)
+                        .mapToLong(each ->
+                                Math.max(1, LongMath.saturatedMultiply(SECONDS_OF_RATE, each.getWritesPerSecond())))
+                        .findAny()
+                        .orElse(Long.MAX_VALUE));
     }
 }

@@ -24,7 +24,9 @@ final class Presence {
         if (!answer.isDone()) {
             return;
         }
-        awayNanos = answer.isCompletedExceptionally() ? OptionalLong.of(awayNanos.orElse(askedNanos)) : OptionalLong.empty();
+        awayNanos = answer.isCompletedExceptionally()
+                ? OptionalLong.of(awayNanos.orElse(askedNanos))
+                : OptionalLong.empty();
         if (askedNanos - awayNanos.orElse(askedNanos) >= Ingest.RETRY_FOR.toNanos()) {
             answer.join();
         }

@@ -1,10 +1,10 @@
 package io.starling.index.labels;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -165,8 +165,7 @@ public final class FieldRecords {
 
     private void addPage(int count) {
         int page = freePages.isEmpty() ? pageCount++ : freePages.popInt();
-        Invariant.check(
-                page < FIRST / PAGE_WORDS, "A region holds as many values of fields as it can. Add nodes.");
+        Invariant.check(page < FIRST / PAGE_WORDS, "A region holds as many values of fields as it can. Add nodes.");
         while (pools.size() <= count) {
             pools.add(new Pool());
         }

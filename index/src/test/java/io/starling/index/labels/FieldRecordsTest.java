@@ -17,7 +17,8 @@ class FieldRecordsTest {
         int[] cars = IntStream.range(0, CARS).toArray();
         var records = new FieldRecords();
         int straggler = records.add(CARS, 8, bits, CARS, 8);
-        int[] held = IntStream.of(cars).map(car -> records.add(car, 1, bits, car, 1)).toArray();
+        int[] held =
+                IntStream.of(cars).map(car -> records.add(car, 1, bits, car, 1)).toArray();
         long firstBytes = records.bytes();
 
         for (int count : new int[] {8, 3, 5, 8, 2, 1}) {

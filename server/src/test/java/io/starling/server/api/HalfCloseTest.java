@@ -16,8 +16,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Under TLS, a caller sends close_notify after its requests, and then reads. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -65,7 +65,8 @@ class HalfCloseTest {
 
     @Test
     void responsesWithoutBodiesDoNotConfuseThatNode() throws Throwable {
-        String first = "HEAD /v1/nothing HTTP/1.1\r\n\r\n" + REQUEST.replaceFirst("\r\n", "\r\nExpect: 100-continue\r\n");
+        String first =
+                "HEAD /v1/nothing HTTP/1.1\r\n\r\n" + REQUEST.replaceFirst("\r\n", "\r\nExpect: 100-continue\r\n");
 
         throughAStandby(node -> assertThat(repliesTo(node, first, REQUEST)).isEqualTo(2));
     }

@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import io.starling.server.net.Goodbye;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,6 +20,7 @@ import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.WebSocket;
+import io.starling.server.net.Goodbye;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Objects;

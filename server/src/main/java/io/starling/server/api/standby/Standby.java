@@ -1,6 +1,5 @@
 package io.starling.server.api.standby;
 
-import io.starling.server.net.Goodbye;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -12,6 +11,7 @@ import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
+import io.starling.server.net.Goodbye;
 import io.starling.server.net.Passage;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.starling.server.api.standby;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the live writes among what a caller sends to its gateway. It decodes a copy, and changes or delays nothing. */
 final class WriteTap extends ChannelInboundHandlerAdapter {
