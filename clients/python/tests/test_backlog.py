@@ -3,9 +3,11 @@ import asyncio
 import json
 import time
 import unittest
+from unittest import mock
 
 from aiohttp import test_utils, web
 from starling_client import Starling
+from starling_client.route import Route
 
 
 def report(id, seq=1):
@@ -16,7 +18,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         self.sent, self.words, self.snapshot = [], asyncio.Queue(), 5
         self.held, self.freed = asyncio.Event(), asyncio.Event()
-        self.told = set()
+        self.told, self.last_words = set(), {}
         self.starling = await self.enterAsyncContext(Starling(await self.serve(), patience=60, retry_for=600))
 
     async def serve(self):
@@ -46,6 +48,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
 
     async def waiting(self, request):
         self.told.add(request.host)
+        self.last_words[request.transport] = int(request.query["ms"])
         self.words.put_nowait(int(request.query["ms"]))
         return web.json_response({})
 
@@ -159,3 +162,14 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
             await self.await_word(lambda _: len(self.told) == len(servers))
             self.freed.set()
             await call
+
+    async def test_a_wait_is_told_on_ever_new_connections_to_one_address_though_each_answers(self):
+        with mock.patch.object(Route, "visit_apart", autospec=True, side_effect=Route.visit_apart) as visits:
+            call = asyncio.create_task(self.starling.write([report("slow")]))
+            await self.await_word(lambda ms: ms > 300)
+        self.assertGreaterEqual(visits.call_count, 9)
+        await self.await_word(lambda _: len(self.last_words) > 12)
+        self.assertNotIn(0, self.last_words.values())
+        self.freed.set()
+        await call
+        await self.await_word(lambda ms: ms == 0)

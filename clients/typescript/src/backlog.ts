@@ -10,6 +10,12 @@ const TELL_EVERY_MS = 50;
 const WORD_MS = 2000;
 /** The node that the writes wait for may hear nothing, and so may its neighbours. So many more are told every 100 ms. */
 const LISTENERS = 3;
+/**
+ * An address may be a balancer's, and a node that is cut off answers as any other. So few addresses are each told on
+ * several connections. The further ones are renewed, since the balancer may have had few nodes to choose from.
+ */
+const LEAST_WAYS = 9;
+const WORDS_PER_CONNECTION = 40;
 
 /** Its words have connections of their own, since among the writes they would be latest when they matter most. */
 export class Backlog {
@@ -17,7 +23,8 @@ export class Backlog {
   readonly #sender = randomInt(1, 2 ** 48);
   /** By when they were first tried. */
   readonly #counts = new Map<number, number>();
-  readonly #visits = new Map<Address, Visit>();
+  readonly #visits = new Map<Address, Visit[]>();
+  #ticks = 0;
   #told: Address[] = [];
   #lateSnapshot = 0;
   #timer: NodeJS.Timeout | undefined;
@@ -55,24 +62,37 @@ export class Backlog {
     const isDue = ageMs >= WORTH_TELLING_MS && !this.#route.identity.conflict;
     const rounds = isDue ? Math.floor(Math.min(ageMs, FRESH_MS) / WORTH_TELLING_MS) : 0;
     const listeners = this.#route.addresses.queue.slice(0, rounds * LISTENERS);
+    this.#spread(listeners, Math.max(listeners.length, Math.min(rounds * LISTENERS, LEAST_WAYS)));
+    this.#ticks++;
     for (const address of new Set([...this.#told, ...listeners])) {
-      this.#tell(address, listeners.includes(address) ? ageMs : 0);
+      for (const [copy, visit] of this.#visits.get(address)!.entries()) {
+        const isLast = copy > 0 && (this.#ticks + copy) % WORDS_PER_CONNECTION === 0;
+        this.#tell(visit, listeners.includes(address) ? ageMs : 0, isLast);
+      }
     }
     this.#told = listeners;
     if (ageMs === -Infinity) {
       clearInterval(this.#timer);
       this.#timer = undefined;
-      for (const visit of this.#visits.values()) visit.finish();
+      for (const visit of [...this.#visits.values()].flat()) visit.finish();
       this.#visits.clear();
     }
   }
 
+  /** Sees to it that the listeners have so many visits between them. */
+  #spread(listeners: Address[], ways: number): void {
+    for (const [place, address] of listeners.entries()) {
+      const visits = this.#visits.get(address) ?? [];
+      while (place + visits.length * listeners.length < ways) visits.push(new Visit(address));
+      this.#visits.set(address, visits);
+    }
+  }
+
   /** A word that fails is not repeated, since the next is on its way. */
-  #tell(address: Address, ageMs: number): void {
-    const visit = this.#visits.get(address) ?? new Visit(address);
-    this.#visits.set(address, visit);
+  #tell(visit: Visit, ageMs: number, isLast: boolean): void {
     const path = `/v1/waiting?sender=${this.#sender}&ms=${Math.ceil(ageMs)}`;
-    const headers = { ...this.#route.headers, ...this.#route.clock.stamp(WORD_MS) };
+    const connection = isLast ? 'close' : 'keep-alive';
+    const headers = { ...this.#route.headers, ...this.#route.clock.stamp(WORD_MS), connection };
     visit.exchange(path, headers, '', AbortSignal.timeout(WORD_MS)).catch(() => {});
   }
 }

@@ -14,10 +14,13 @@ async function until(condition) {
 }
 
 async function setUp(context, retryForMs = 30_000) {
-  const node = { sent: [], words: [], snapshot: 5, isFreed: false };
+  const node = { sent: [], words: [], wordSockets: new Set(), snapshot: 5, isFreed: false };
   const server = createServer(async (request, reply) => {
     const [{ pathname, searchParams }, body] = [new URL(request.url, 'http://node'), await text(request)];
-    if (pathname === '/v1/waiting') node.words.push(Number(searchParams.get('ms')));
+    if (pathname === '/v1/waiting') {
+      node.words.push(Number(searchParams.get('ms')));
+      node.wordSockets.add(request.socket);
+    }
     if (pathname !== '/v1/write') return reply.end(JSON.stringify({ snapshot: node.snapshot, stale: false }));
     const writes = body.split('\n').map((line) => JSON.parse(line));
     node.sent.push(...writes);
@@ -126,4 +129,14 @@ test('a long wait is told at more addresses', async (context) => {
   await until(() => nodes.every(({ words }) => words.length > 0));
   for (const node of nodes) node.isFreed = true;
   await call;
+});
+
+test('a wait is told on ever new connections to one address, though each answers', async (context) => {
+  const { node, starling } = await setUp(context);
+  const call = starling.write([report('slow')]);
+  await until(() => node.wordSockets.size > 12);
+  assert.ok(!node.words.includes(0));
+  node.isFreed = true;
+  await call;
+  await until(() => node.words.includes(0));
 });

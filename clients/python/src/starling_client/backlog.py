@@ -2,9 +2,11 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import math
 import secrets
 import time
+from typing import NamedTuple
 
 import aiohttp
 
@@ -18,6 +20,15 @@ TELL_EVERY_SECONDS = 0.05
 WORD_SECONDS = 2.0
 # The node that the writes wait for may hear nothing, and so may its neighbours. So many more are told every 100 ms.
 LISTENERS = 3
+# An address may be a balancer's, and a node that is cut off answers as any other. So few addresses are each told on
+# several connections. The further ones are renewed, since the balancer may have had few nodes to choose from.
+LEAST_WAYS = 9
+WORDS_PER_CONNECTION = 40
+
+
+class Way(NamedTuple):
+    address: Address
+    copy: int
 
 
 class Backlog:
@@ -64,27 +75,38 @@ class Backlog:
     async def _keep_telling(self) -> None:
         while self._since() < math.inf:
             async with contextlib.AsyncExitStack() as ends, asyncio.TaskGroup() as group:
-                visits: dict[Address, Visit] = {}
-                told: list[Address] = []
+                visits: dict[Way, Visit] = {}
+                told: set[Way] = set()
+                ticks = 0
                 words: list[asyncio.Task[None]] = []
                 while told or words or self._since() < math.inf:
                     await asyncio.sleep(TELL_EVERY_SECONDS)
                     age = time.monotonic() - self._since()
                     is_due = age >= WORTH_TELLING_SECONDS and not self._route.identity.conflict
                     rounds = int(min(age, FRESH_SECONDS) / WORTH_TELLING_SECONDS) if is_due else 0
-                    listeners = self._route.addresses.queue[:rounds * LISTENERS]
+                    due = self._ways()[:rounds * LISTENERS]
+                    ways, listeners = {*told, *due}, {way.address for way in due}
+                    told = {way for way in ways if way.address in listeners}
+                    ticks += 1
                     words = [word for word in words if not word.done()]
-                    for address in {*told, *listeners}:
-                        if address not in visits:
-                            visits[address] = self._route.visit_apart(address)
-                            ends.push_async_callback(visits[address].close)
-                        words.append(group.create_task(self._tell(visits[address], age if address in listeners else 0)))
-                    told = listeners
+                    for way in ways:
+                        if way not in visits:
+                            visits[way] = self._route.visit_apart(way.address)
+                            ends.push_async_callback(visits[way].close)
+                        is_last = way.copy > 0 and (ticks + way.copy) % WORDS_PER_CONNECTION == 0
+                        words.append(group.create_task(self._tell(visits[way], age if way in told else 0, is_last)))
 
-    async def _tell(self, visit: Visit, age: float) -> None:
+    def _ways(self) -> list[Way]:
+        addresses = self._route.addresses.queue
+        ways = (Way(address, copy) for copy in range(LEAST_WAYS) for address in addresses)
+        return list(itertools.islice(ways, max(LEAST_WAYS, len(addresses))))
+
+    async def _tell(self, visit: Visit, age: float, is_last: bool) -> None:
         """A word that fails is not repeated, since the next is on its way."""
         url = f"{visit.address.url}/v1/waiting?sender={self._sender}&ms={math.ceil(1000 * age)}"
         headers = self._route.identity.headers | self._route.clock.stamp(WORD_SECONDS)
+        if is_last:
+            headers["Connection"] = "close"
         with contextlib.suppress(aiohttp.ClientError, OSError), visit.session() as session:
             async with asyncio.timeout(WORD_SECONDS), session.post(url, headers=headers) as reply:
                 await reply.read()

@@ -46,7 +46,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -72,6 +74,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     /** Gets each request that says what its sender holds. */
     volatile Consumer<WriteRequest> onWord = word -> {};
+
+    /** The last such request on each open call. */
+    final Map<StreamObserver<WriteReply>, WriteRequest> lastWords = new ConcurrentHashMap<>();
 
     volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
     volatile String requiredToken = "";
@@ -216,8 +221,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     @Override
     public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> replies) {
-        return reader(replies, () -> {}, request -> {
+        return reader(replies, () -> lastWords.remove(replies), request -> {
             if (request.getSender() != 0 && !frozen.contains(replies)) {
+                lastWords.put(replies, request);
                 onWord.accept(request);
             }
             if (request.getBehind()) {

@@ -1,13 +1,18 @@
 package io.starling.client.internal.sources;
 
+import io.grpc.Status;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.internal.gateways.Directory;
 import io.starling.client.internal.transport.Loop;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Tells each gateway how long this sender's writes have waited. Its links exist only around such waits. */
+/**
+ * Tells each gateway how long this sender's writes have waited. Its links exist only around such waits. A node that is cut
+ * off answers this word as any other does, so a balancer gets many links, whatever their answers.
+ */
 public final class WaitLinks extends WordLinks {
     private static final long EVERY_NANOS = 50 * Loop.MILLI;
     private static final long LINGER_NANOS = 30_000 * Loop.MILLI;
@@ -15,7 +20,15 @@ public final class WaitLinks extends WordLinks {
     /** A node keeps a word for so long. */
     private static final long KEPT_NANOS = 1_000 * Loop.MILLI;
 
+    /** At the start of a wait, so that all further links are there before its write is late. */
+    private static final long HASTY_EVERY_NANOS = 20 * Loop.MILLI;
+
+    private static final int RENEWED_LINKS = 3;
+
     private final Supplier<WriteRequest> word;
+    private long beganNanos;
+    private long renewedNanos;
+    private long spreadNanos;
     private boolean waiting;
     private long waitedNanos = -LINGER_NANOS;
 
@@ -29,7 +42,9 @@ public final class WaitLinks extends WordLinks {
         long now = loop.now();
         if (waits) {
             waitedNanos = now;
+            beganNanos = waiting ? beganNanos : now;
             tend(true);
+            spread(now);
         } else if (now - waitedNanos < KEPT_NANOS) {
             tend(false); // A new link withdraws what a broken one has said.
         } else if (now - waitedNanos >= LINGER_NANOS) {
@@ -41,6 +56,35 @@ public final class WaitLinks extends WordLinks {
             }
         }
         waiting = waits;
+    }
+
+    /** The oldest links make way now and then, since the balancer may have had few nodes to choose from at their time. */
+    private void spread(long now) {
+        List<String> wanted = wanted();
+        List<String> balancers =
+                wanted.stream().filter(directory::mayBeBalancer).toList();
+        int mostLinks = wanted.size() + MOST_FURTHER_LINKS;
+        if (!waiting || now - renewedNanos >= KEPT_NANOS) {
+            renewedNanos = now;
+            for (WordLink link : List.copyOf(links)) {
+                if (links.size() > mostLinks - RENEWED_LINKS
+                        && balancers.contains(link.gateway)
+                        && linksTo(link.gateway) > 1) {
+                    link.end(Status.OK);
+                }
+            }
+        }
+        boolean hasty = now - beganNanos <= MOST_FURTHER_LINKS * HASTY_EVERY_NANOS;
+        if (links.size() < mostLinks && now - spreadNanos >= (hasty ? HASTY_EVERY_NANOS : FURTHER_EVERY_NANOS)) {
+            spreadNanos = now;
+            balancers.stream().min(Comparator.comparingLong(this::linksTo)).ifPresent(this::open);
+        }
+    }
+
+    /** Each link to a balancer has its own node's word to withdraw, and then serves the next wait. */
+    @Override
+    boolean isSpare(WordLink link) {
+        return !directory.mayBeBalancer(link.gateway) && super.isSpare(link);
     }
 
     @Override

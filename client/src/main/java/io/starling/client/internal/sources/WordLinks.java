@@ -22,7 +22,7 @@ public abstract class WordLinks {
     /** While no word gets an answer in time, this often another link is tried, which a balancer may lead elsewhere. */
     static final long FURTHER_EVERY_NANOS = 100 * Loop.MILLI;
 
-    private static final int MOST_FURTHER_LINKS = 8;
+    static final int MOST_FURTHER_LINKS = 8;
 
     final Loop loop;
     final List<WordLink> links = new ArrayList<>();
@@ -59,8 +59,7 @@ public abstract class WordLinks {
                 && links.stream().allMatch(link -> link.silentNanos() >= FURTHER_EVERY_NANOS);
         soughtNanos = seeks ? now : soughtNanos;
         for (String gateway : wanted) {
-            if (links.stream().noneMatch(link -> link.gateway.equals(gateway))
-                    && (seeks || backoff.allows(gateway, now))) {
+            if (linksTo(gateway) == 0 && (seeks || backoff.allows(gateway, now))) {
                 open(gateway);
             }
         }
@@ -83,15 +82,19 @@ public abstract class WordLinks {
         List.copyOf(links).forEach(link -> link.end(Status.CANCELLED));
     }
 
-    private void open(String gateway) {
+    final long linksTo(String gateway) {
+        return links.stream().filter(link -> link.gateway.equals(gateway)).count();
+    }
 
+    final void open(String gateway) {
         var link = new WordLink(gateway);
         links.add(link);
         link.start();
         link.speak();
     }
 
-    private boolean isSpare(WordLink link) {
+    /** Whether the link can end once the word is no longer urgent. */
+    boolean isSpare(WordLink link) {
         return links.stream()
                 .anyMatch(other -> !other.equals(link)
                         && other.gateway.equals(link.gateway)
@@ -138,7 +141,9 @@ public abstract class WordLinks {
         @Override
         protected void onEnd(Status status) {
             links.remove(this);
-            backoff.failed(gateway, loop.now(), 0);
+            if (linksTo(gateway) == 0) { // Links that end together are one failure.
+                backoff.failed(gateway, loop.now(), 0);
+            }
             onFailure(status);
         }
     }

@@ -60,7 +60,7 @@ final class WriteLinks {
     /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
     private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
 
-    /** Further links to a balancer, which may lead them past a silent node. */
+    /** Further links to a balancer, which may lead them past a node that is silent or cut off. */
     private static final int MOST_SPARE_LINKS = 3;
 
     private static final int LEAST_WINDOW = 256;
@@ -299,11 +299,11 @@ final class WriteLinks {
                 open(gateway, now);
             }
         }
-        if ((pinned || wanted.size() == 1)
+        if ((pinned || wanted.size() == 1 || links.stream().anyMatch(link -> link.isCutOff))
                 && !wanted.isEmpty()
                 && !links.isEmpty()
                 && links.size() < wanted.size() + MOST_SPARE_LINKS
-                && links.stream().allMatch(WriteLink::isQuiet)) {
+                && links.stream().allMatch(link -> link.isQuiet() || link.isCutOff)) {
             String balancer = wanted.get(links.size() % wanted.size());
             if (backoff.allows(balancer, now)) {
                 open(balancer, now);
@@ -360,6 +360,9 @@ final class WriteLinks {
 
         private long owedSinceNanos;
 
+        /** Whether it leads through a balancer to a node that failed the last request, and had lost the cluster's time. */
+        private boolean isCutOff;
+
         WriteLink(String gateway) {
             super(WriteLinks.this.loop, gateway, StarlingGrpc.getWriteMethod());
         }
@@ -376,11 +379,15 @@ final class WriteLinks {
             return owes() && loop.awakeNanosSince(quietSinceNanos()) >= QUIET_NANOS;
         }
 
-        /** Whether an older link to its address serves. */
+        /** Whether a better link to its address serves. */
         boolean isSpare(long now) {
             return links.stream()
-                    .takeWhile(other -> other != this)
-                    .anyMatch(other -> other.gateway.equals(gateway) && other.isLive(now));
+                    .anyMatch(other -> other.gateway.equals(gateway) && other.isLive(now) && other.rank() < rank());
+        }
+
+        /** The oldest comes first. Those that are cut off come last, and of them the newest first. */
+        private int rank() {
+            return isCutOff ? Integer.MAX_VALUE - links.indexOf(this) : links.indexOf(this);
         }
 
         boolean hasCredit() {
@@ -560,7 +567,9 @@ final class WriteLinks {
         /** What is on its way to a far gateway or back keeps nobody waiting there. */
         private void settle(Request request, WriteReply reply) {
             long now = loop.now();
-            if (hasFailed(reply)) {
+            boolean failed = hasFailed(reply);
+            isCutOff = failed && reply.getTime() == 0 && directory.mayBeBalancer(gateway);
+            if (failed) {
                 window.onFailed(request.ticket, creditNanos + leastRoundTripNanos, now);
                 if (reply.getCreditMs() == 0) {
                     // It was refused at the door, which is so quick that all later writes would cross the link in vain.
