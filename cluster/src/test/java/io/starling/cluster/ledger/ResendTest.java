@@ -78,28 +78,35 @@ class ResendTest {
     @Test
     @ExpectedToFail(value = "it asks them in a burst once in about 40 stalls", withExceptions = AssertionError.class)
     void aCopyThatKeepsGettingItsBatchesLateSoonStopsAskingItsPeersForThem() {
-        stall(30);
+        assertFewPullsInEach(10);
     }
 
     @Test
     void inTheLongRunItAsksThemForFew() {
-        stall(80);
+        assertFewPullsInEach(60);
     }
 
-    private void stall(int allStalls) {
+    /** After twenty stalls, the bound holds for each span of so many among sixty more. */
+    private void assertFewPullsInEach(int span) {
         String victim = cluster.awaitHealth().getLeader().equals("d") ? "c" : "d";
         cluster.objects = 100_000;
         cluster.writesPerRequest = 200;
-        for (int stalls = 0; stalls < allStalls; stalls++) {
-            if (stalls == 20) {
-                pulled = 0;
-                delivered.clear();
-            }
+        stall(victim, 20);
+
+        for (int stalls = 0; stalls < 60; stalls += span) {
+            pulled = 0;
+            delivered.clear();
+            stall(victim, span);
+            assertThat(pulled).isLessThan(delivered.size() / 20);
+        }
+    }
+
+    private void stall(String victim, int times) {
+        for (int stalls = 0; stalls < times; stalls++) {
             cluster.world.network().hold("gateway", victim);
             cluster.run(150);
             cluster.world.network().heal();
         }
-        assertThat(pulled).isLessThan(delivered.size() / 20);
     }
 
     private void assertEachCameOnce() {

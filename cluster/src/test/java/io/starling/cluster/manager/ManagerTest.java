@@ -93,6 +93,8 @@ class ManagerTest {
                         .getProblemsList())
                 .allMatch(problem -> problem.contains("add a node on another machine"));
         cluster.start(4);
+        cluster.await(s -> s.getNodesCount() == 5 && s.getNodes(4).getDrained());
+        cluster.undoDrain(4);
         cluster.await(s -> s.getProblemsCount() == 0 && voters(s).contains(name(4)));
     }
 
