@@ -30,3 +30,5 @@ Now an object with a failed report is ordered by versions alone. `HintsTest.aRet
 Another such test found that an invalid report among an object's retries got the next one refused. The port chose what each write awaits before the writes were checked.
 Now the gateway asks it for each valid write, and first tells it of the invalid ones, which may have been refused unread before.
 `BodyOrderTest.anInvalidLineAmongRetriesHoldsNothingUp` and `HintsTest.aBodyHearsOfItsInvalidWritesBeforeItOrdersTheValidOnes` have the two sides.
+
+A table notes its last report that was invalid for its crossings, so that nothing awaits it. By reading, a late one of that kind took the place of the newer one that the request's next writes awaited. It no longer does (`OvertakingTest`).

@@ -79,6 +79,9 @@ public final class Row {
     /** Its entry names it by a handle that has passed the check. Its id is filled in only where it is needed. */
     public boolean byHandle;
 
+    /** A newer report of its request came before it, so the later writes await that one. */
+    public boolean followsNewer;
+
     public int idOffset;
     public int idLength;
     public long epoch;

@@ -155,6 +155,7 @@ public final class Applier {
             row.idOffset = textStart(sheet.get(Columns.ID, i));
             row.idLength = textLength(sheet.get(Columns.ID, i));
         }
+        row.followsNewer = sheet.has(BatchLegend.AFTER_SEQ, i) && awaitedBy(i).isAfter(Version.of(row));
         if (sheet.has(BatchLegend.AFTER_SEQ, i) && wouldOvertake(table, i)) {
             effects.exceptions.beginRow(number);
             effects.exceptions.refuseToOvertake();
@@ -170,7 +171,7 @@ public final class Applier {
     private boolean wouldOvertake(Table table, int i) {
         Sheet sheet = group.sheet;
         int slot = table.index.find(sheet.texts(), row.idOffset, row.idLength);
-        var earlier = new Version(sheet.get(BatchLegend.AFTER_EPOCH, i, 0), sheet.get(BatchLegend.AFTER_SEQ, i));
+        Version earlier = awaitedBy(i);
         if (row.follows(RowRule.HORIZON_OF_REUSED_IDS) && sheet.has(BatchLegend.AFTER_FIX_MILLIS, i)) {
             long fixTime = inSnapshotTime(sheet.get(BatchLegend.AFTER_FIX_MILLIS, i), table);
             if (ReportEffects.isBehindHorizon(table, row, sheet.texts(), fixTime, earlier)) {
@@ -185,6 +186,10 @@ public final class Applier {
                 ? !ReportEffects.isBehindHorizon(table, row, sheet.texts())
                 : table.pages.record(slot).compareTo(earlier.epoch(), earlier.seq()) > 0
                         && !earlier.equals(table.versions.ofInvalid(slot));
+    }
+
+    private Version awaitedBy(int i) {
+        return new Version(group.sheet.get(BatchLegend.AFTER_EPOCH, i, 0), group.sheet.get(BatchLegend.AFTER_SEQ, i));
     }
 
     private static long inSnapshotTime(long fixTime, Table table) {

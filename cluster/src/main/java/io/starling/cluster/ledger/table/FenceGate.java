@@ -44,7 +44,9 @@ final class FenceGate {
             fences.heldUp.add(hashOfId(row, bytes));
             exceptions.refuseAsBusy();
         } else if (moves && fences.crossesTooMany(slot, row.lonE7, row.latE7)) {
-            table.versions.setInvalid(slot, Version.of(row));
+            if (!row.followsNewer) {
+                table.versions.setInvalid(slot, Version.of(row));
+            }
             exceptions.invalid(RowResult.Fault.TOO_MANY_CROSSINGS);
         } else if (!fences.settle(slot)) {
             fences.heldUp.add(hashOfId(row, bytes));

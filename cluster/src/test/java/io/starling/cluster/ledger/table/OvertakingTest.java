@@ -71,15 +71,7 @@ class OvertakingTest {
 
     @Test
     void anEarlierOneWithTooManyCrossingsHoldsNothingUp() {
-        var fenced = new FencedTable();
-        fenced.take(
-                fenced.after(1).build(),
-                BoundedStepsTest.circles(
-                        FenceRules.CROSSED + 1,
-                        fence -> fence.setCross(true)
-                                .getCircleBuilder()
-                                .setLon(1 + Integer.parseInt(fence.getName()) % 2)),
-                List.of(TestTable.parse("id:'a' seq:1 lon:0 lat:1")));
+        FencedTable fenced = beforeTooManyFences();
         fenced.take(
                 fenced.after(TestTable.SECOND).build(),
                 List.of(),
@@ -97,6 +89,40 @@ class OvertakingTest {
         assertThat(fenced.rows.apply(writes, TestEntries.encode(sheet, 0)))
                 .map(Result::outcome)
                 .containsExactly(REFUSED, APPLIED);
+    }
+
+    @Test
+    void norDoesItIfALateOneWithTooManyFollows() {
+        FencedTable fenced = beforeTooManyFences();
+        fenced.take(
+                fenced.after(TestTable.SECOND).build(),
+                List.of(),
+                List.of(TestTable.parse("id:'a' seq:3 lon:3 lat:1")));
+
+        assertThat(afterTheThird(fenced, "id:'a' seq:2 lon:3 lat:1")).isEqualTo(Outcome.INVALID);
+        assertThat(afterTheThird(fenced, "id:'a' seq:4 lon:0 lat:1")).isEqualTo(APPLIED);
+    }
+
+    private static Outcome afterTheThird(FencedTable fenced, String write) {
+        fenced.take(fenced.after(5 * TestTable.SECOND).build(), List.of(), List.of());
+        List<Write> writes = List.of(TestTable.parse(write));
+        Sheet sheet = TestTable.rows(writes);
+        sheet.set(BatchLegend.AFTER_SEQ, 0, 3);
+        fenced.rows.snapshot++;
+        return fenced.rows.apply(writes, TestEntries.encode(sheet, 0)).get(0).outcome();
+    }
+
+    private static FencedTable beforeTooManyFences() {
+        var fenced = new FencedTable();
+        fenced.take(
+                fenced.after(1).build(),
+                BoundedStepsTest.circles(
+                        FenceRules.CROSSED + 1,
+                        fence -> fence.setCross(true)
+                                .getCircleBuilder()
+                                .setLon(1 + Integer.parseInt(fence.getName()) % 2)),
+                List.of(TestTable.parse("id:'a' seq:1 lon:0 lat:1")));
+        return fenced;
     }
 
     private List<Outcome> writeBoth() {
