@@ -26,3 +26,10 @@ On three real nodes, every node took a write after each of the nine restarts.
 **What is left.** The leaked key works until the last round. Revoking one certificate is a feature, and was not built.
 
 **Test.** `TransportTest.aRotationToANewAuthorityKeepsNodesTogetherAndEndsALeakedKey`.
+
+## What a space can tell of the others
+
+The parts of a `forget`, and the ordinals of visits in a backup, count by shard. So they tell roughly how large and how busy the cluster is. Cursors count by channel, and tell nothing.
+
+This is left as it is, and no fix was tried. Spaces share threads and memory, so a space can learn the same from how long its writes take, and from how many ids it can add. Only separate clusters hide that.
+`SideChannelsTest` shows it, and is expected to fail.
