@@ -47,7 +47,12 @@ class BatchOfIdsTest {
                         Reply.of(
                                 answers -> heldBytes.add(room.usedBytes()),
                                 refusal -> heldBytes.add(room.usedBytes())));
-        checkState(nodes.world.runUntil(() -> !heldBytes.isEmpty(), millis(5_000)));
+        List<String> ofSmall = new ArrayList<>();
+query.getIdsBuilder().clearValues().addValues("car-0");
+nodes.ports("a").queries().queryAll(List.of(query.build()), Reply.of(answers -> ofSmall.add("answered"), ofSmall::add));
+checkState(nodes.world.runUntil(() -> !heldBytes.isEmpty() && !ofSmall.isEmpty(), millis(5_000)));
+
+assertThat(ofSmall).containsExactly("answered");
 
         assertThat(heldBytes.get(0)).isLessThan(HEAP_BYTES);
     }

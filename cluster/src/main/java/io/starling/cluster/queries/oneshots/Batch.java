@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.oneshots;
 
+import java.util.ArrayList;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
@@ -19,6 +20,9 @@ final class Batch implements Audience {
     final List<BatchQuery> queries;
     final Reply<List<Answers>> reply;
     final long arrivedNanos;
+
+/** Those whose results found no room. They go on at the next cut. */
+final List<BatchQuery> leftBehind = new ArrayList<>(0);
 
     /** When it arrived, or one of its queries last got a first result. */
     long advancedNanos;
@@ -78,9 +82,7 @@ final class Batch implements Audience {
         failure = reason + " Try again, or ask for less.";
     }
 
-    void onLeftBehind() {
-        failure = singles.lackOfMemory();
-    }
+    long bytes() { return heldBytes + queries.stream().mapToLong(BatchQuery::bytes).sum(); }
 
     @Override
     public boolean isReading() {

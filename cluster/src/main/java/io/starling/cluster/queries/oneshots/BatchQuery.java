@@ -108,7 +108,7 @@ final class BatchQuery extends Plan {
 
     @Override
     protected void onLeftBehind() {
-        batch.onLeftBehind();
+        batch.leftBehind.add(this);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.starling.cluster.queries.oneshots;
 
+import io.starling.cluster.memory.QueryRoom;
+import java.util.function.Predicate;
+import java.util.Map;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Answers;
@@ -15,6 +18,9 @@ import java.util.Optional;
 public final class Batches {
     private static final int MOST_QUERIES = 50_000;
 
+/** A batch with this part of the room is large. */
+private static final int LARGE_PARTS = 8;
+
     private final Env env;
     private final Timeline timeline;
     private final ReadBarrier barrier;
@@ -22,6 +28,9 @@ public final class Batches {
     private final OneShots singles;
     private final List<Batch> pending = new ArrayList<>();
     private int queries;
+
+/** Looking for the largest reads all queries, so newcomers get one look in a turn. */
+private boolean lookedForRoom;
 
     public Batches(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, OneShots singles) {
         this.env = env;
@@ -53,8 +62,7 @@ public final class Batches {
             if (!batch.started) {
                 batch.started = true;
                 batch.hold(-batch.heldBytes);
-                batch.queries.forEach(query -> plans.open(query, query.request, 0));
-            }
+                batch.queries.forEach(query -> plans.open(query, query.request, 0)); } batch.leftBehind.forEach(plans::resume); batch.leftBehind.clear();
         }
         reply();
     }
@@ -73,11 +81,27 @@ public final class Batches {
                         .toList();
                 batch.reply.done(answers);
                 finish(batch);
-            } else if (singles.room().isOverdrawn()) {
-                fail(batch, singles.lackOfMemory());
-            }
-        }
-    }
+            } } while (endLargest()) {} lookedForRoom = false; }
+
+/** Comes before a call is let in. If it is small and finds no room, a large batch ends for it. */
+public void makeRoomFor(long bytes) {
+if (bytes <= QueryRoom.LARGE_BYTES && !lookedForRoom && !singles.room().fits(bytes)) {
+lookedForRoom = !endLargest(batch -> true, singles.room().limitBytes() / LARGE_PARTS);
+}
+}
+
+/** Left behind, queries give back what they were charged. So a batch may be too large though the room is not overdrawn. */
+private boolean endLargest() {
+return singles.room().isOverdrawn() ? endLargest(batch -> true, singles.largestBytes())
+: endLargest(batch -> !batch.leftBehind.isEmpty(), singles.room().limitBytes() / LARGE_PARTS);
+}
+
+private boolean endLargest(Predicate<Batch> among, long leastBytes) {
+Optional<Batch> largest = pending.stream().filter(among).filter(batch -> batch.bytes() >= leastBytes)
+.map(batch -> Map.entry(batch, batch.bytes())).max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+largest.ifPresent(batch -> fail(batch, singles.lackOfMemory()));
+return largest.isPresent();
+}
 
     /** Gives up on those that have waited too long, and on those whose caller has gone. */
     public void tick() {
@@ -96,7 +120,7 @@ public final class Batches {
         long bytes = batch.queries.stream()
                 .mapToLong(query -> plans.moreBytesFor(query.request, null))
                 .sum();
-        pending.add(batch);
+        makeRoomFor(bytes); pending.add(batch);
         queries += batch.queries.size();
         if (refusal.isPresent()) {
             fail(batch, refusal.get());

@@ -122,7 +122,7 @@ public final class OneShots implements Audience {
         }
         while (room.isOverdrawn() && !pending.isEmpty()) {
             fail(
-                    Collections.max(pending, Comparator.comparingLong(shot -> shot.heldBytes + shot.bytes())),
+                    Collections.max(pending, Comparator.comparingLong(OneShots::bytesOf)),
                     lackOfMemory());
         }
     }
@@ -200,7 +200,11 @@ public final class OneShots implements Audience {
         unstarted.add(shot);
     }
 
-    String lackOfMemory() {
+    long largestBytes() { return pending.stream().mapToLong(OneShots::bytesOf).max().orElse(0); }
+
+private static long bytesOf(OneShot shot) { return shot.heldBytes + shot.bytes(); }
+
+String lackOfMemory() {
         return "The queries under way would exceed " + room.limitMiB() + " MiB. Try again soon, or ask for less.";
     }
 
