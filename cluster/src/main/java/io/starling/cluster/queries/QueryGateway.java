@@ -120,7 +120,10 @@ public final class QueryGateway implements Actor, QueryPort {
         long arrivedNanos = env.nanos();
         // With moves, since the places in the answer must be those of its snapshot.
         Request request = plans.searches.of(query, true);
-        mailbox.post(() -> { batches.makeRoomFor(plans.moreBytesFor(request, null)); oneShots.add(request, reply, arrivedNanos); });
+        mailbox.post(() -> {
+            batches.makeRoomFor(plans.moreBytesFor(request, null));
+            oneShots.add(request, reply, arrivedNanos);
+        });
     }
 
     @Override

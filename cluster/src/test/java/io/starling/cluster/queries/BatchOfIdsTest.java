@@ -48,11 +48,13 @@ class BatchOfIdsTest {
                                 answers -> heldBytes.add(room.usedBytes()),
                                 refusal -> heldBytes.add(room.usedBytes())));
         List<String> ofSmall = new ArrayList<>();
-query.getIdsBuilder().clearValues().addValues("car-0");
-nodes.ports("a").queries().queryAll(List.of(query.build()), Reply.of(answers -> ofSmall.add("answered"), ofSmall::add));
-checkState(nodes.world.runUntil(() -> !heldBytes.isEmpty() && !ofSmall.isEmpty(), millis(5_000)));
+        query.getIdsBuilder().clearValues().addValues("car-0");
+        nodes.ports("a")
+                .queries()
+                .queryAll(List.of(query.build()), Reply.of(answers -> ofSmall.add("answered"), ofSmall::add));
+        checkState(nodes.world.runUntil(() -> !heldBytes.isEmpty() && !ofSmall.isEmpty(), millis(5_000)));
 
-assertThat(ofSmall).containsExactly("answered");
+        assertThat(ofSmall).containsExactly("answered");
 
         assertThat(heldBytes.get(0)).isLessThan(HEAP_BYTES);
     }

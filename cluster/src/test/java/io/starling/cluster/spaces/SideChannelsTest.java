@@ -14,7 +14,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SideChannelsTest extends ThreeNodes {
     @Test
-    @ExpectedToFail(value = "hole-24: the parts of a forget are its whole shard's", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "hole-24: the parts of a forget are its whole shard's",
+            withExceptions = AssertionError.class)
     void aForgetTellsNothingOfOtherSpacesSize() {
         put(named("couriers"));
         List<Outcome> before = forget();
@@ -27,7 +29,11 @@ class SideChannelsTest extends ThreeNodes {
     private List<Outcome> forget() {
         var request = WriteRequest.newBuilder();
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            request.addWritesBuilder().setOp(Write.Op.FORGET).getForgetBuilder().setGoneSeconds(60).setShard(shard);
+            request.addWritesBuilder()
+                    .setOp(Write.Op.FORGET)
+                    .getForgetBuilder()
+                    .setGoneSeconds(60)
+                    .setShard(shard);
         }
         return nodes.<WriteReply>ask(reply -> in("a", "couriers").writes().write(request.build(), reply::done))
                 .orElseThrow()

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.oneshots;
 
-import java.util.ArrayList;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
@@ -9,6 +8,7 @@ import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Touched;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,8 +21,8 @@ final class Batch implements Audience {
     final Reply<List<Answers>> reply;
     final long arrivedNanos;
 
-/** Those whose results found no room. They go on at the next cut. */
-final List<BatchQuery> leftBehind = new ArrayList<>(0);
+    /** Those whose results found no room. They go on at the next cut. */
+    final List<BatchQuery> leftBehind = new ArrayList<>(0);
 
     /** When it arrived, or one of its queries last got a first result. */
     long advancedNanos;
@@ -82,7 +82,9 @@ final List<BatchQuery> leftBehind = new ArrayList<>(0);
         failure = reason + " Try again, or ask for less.";
     }
 
-    long bytes() { return heldBytes + queries.stream().mapToLong(BatchQuery::bytes).sum(); }
+    long bytes() {
+        return heldBytes + queries.stream().mapToLong(BatchQuery::bytes).sum();
+    }
 
     @Override
     public boolean isReading() {

@@ -1,10 +1,8 @@
 package io.starling.cluster.queries.oneshots;
 
-import io.starling.cluster.memory.QueryRoom;
-import java.util.function.Predicate;
-import java.util.Map;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.hosts.Timeline;
@@ -12,14 +10,16 @@ import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Admits, starts and answers a gateway's batches of queries. */
 public final class Batches {
     private static final int MOST_QUERIES = 50_000;
 
-/** A batch with this part of the room is large. */
-private static final int LARGE_PARTS = 8;
+    /** A batch with this part of the room is large. */
+    private static final int LARGE_PARTS = 8;
 
     private final Env env;
     private final Timeline timeline;
@@ -29,8 +29,8 @@ private static final int LARGE_PARTS = 8;
     private final List<Batch> pending = new ArrayList<>();
     private int queries;
 
-/** Looking for the largest reads all queries, so newcomers get one look in a turn. */
-private boolean lookedForRoom;
+    /** Looking for the largest reads all queries, so newcomers get one look in a turn. */
+    private boolean lookedForRoom;
 
     public Batches(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, OneShots singles) {
         this.env = env;
@@ -62,7 +62,10 @@ private boolean lookedForRoom;
             if (!batch.started) {
                 batch.started = true;
                 batch.hold(-batch.heldBytes);
-                batch.queries.forEach(query -> plans.open(query, query.request, 0)); } batch.leftBehind.forEach(plans::resume); batch.leftBehind.clear();
+                batch.queries.forEach(query -> plans.open(query, query.request, 0));
+            }
+            batch.leftBehind.forEach(plans::resume);
+            batch.leftBehind.clear();
         }
         reply();
     }
@@ -81,27 +84,37 @@ private boolean lookedForRoom;
                         .toList();
                 batch.reply.done(answers);
                 finish(batch);
-            } } while (endLargest()) {} lookedForRoom = false; }
+            }
+        }
+        while (endLargest()) {}
+        lookedForRoom = false;
+    }
 
-/** Comes before a call is let in. If it is small and finds no room, a large batch ends for it. */
-public void makeRoomFor(long bytes) {
-if (bytes <= QueryRoom.LARGE_BYTES && !lookedForRoom && !singles.room().fits(bytes)) {
-lookedForRoom = !endLargest(batch -> true, singles.room().limitBytes() / LARGE_PARTS);
-}
-}
+    /** Comes before a call is let in. If it is small and finds no room, a large batch ends for it. */
+    public void makeRoomFor(long bytes) {
+        if (bytes <= QueryRoom.LARGE_BYTES && !lookedForRoom && !singles.room().fits(bytes)) {
+            lookedForRoom = !endLargest(batch -> true, singles.room().limitBytes() / LARGE_PARTS);
+        }
+    }
 
-/** Left behind, queries give back what they were charged. So a batch may be too large though the room is not overdrawn. */
-private boolean endLargest() {
-return singles.room().isOverdrawn() ? endLargest(batch -> true, singles.largestBytes())
-: endLargest(batch -> !batch.leftBehind.isEmpty(), singles.room().limitBytes() / LARGE_PARTS);
-}
+    /** Left behind, queries give back what they were charged. So a batch may be too large though the room is not overdrawn. */
+    private boolean endLargest() {
+        return singles.room().isOverdrawn()
+                ? endLargest(batch -> true, singles.largestBytes())
+                : endLargest(
+                        batch -> !batch.leftBehind.isEmpty(), singles.room().limitBytes() / LARGE_PARTS);
+    }
 
-private boolean endLargest(Predicate<Batch> among, long leastBytes) {
-Optional<Batch> largest = pending.stream().filter(among).filter(batch -> batch.bytes() >= leastBytes)
-.map(batch -> Map.entry(batch, batch.bytes())).max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
-largest.ifPresent(batch -> fail(batch, singles.lackOfMemory()));
-return largest.isPresent();
-}
+    private boolean endLargest(Predicate<Batch> among, long leastBytes) {
+        Optional<Batch> largest = pending.stream()
+                .filter(among)
+                .filter(batch -> batch.bytes() >= leastBytes)
+                .map(batch -> Map.entry(batch, batch.bytes()))
+                .max(Map.Entry.comparingByValue())
+                .map(Map.Entry::getKey);
+        largest.ifPresent(batch -> fail(batch, singles.lackOfMemory()));
+        return largest.isPresent();
+    }
 
     /** Gives up on those that have waited too long, and on those whose caller has gone. */
     public void tick() {
@@ -120,7 +133,8 @@ return largest.isPresent();
         long bytes = batch.queries.stream()
                 .mapToLong(query -> plans.moreBytesFor(query.request, null))
                 .sum();
-        makeRoomFor(bytes); pending.add(batch);
+        makeRoomFor(bytes);
+        pending.add(batch);
         queries += batch.queries.size();
         if (refusal.isPresent()) {
             fail(batch, refusal.get());

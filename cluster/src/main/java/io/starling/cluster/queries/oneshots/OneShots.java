@@ -121,9 +121,7 @@ public final class OneShots implements Audience {
             }
         }
         while (room.isOverdrawn() && !pending.isEmpty()) {
-            fail(
-                    Collections.max(pending, Comparator.comparingLong(OneShots::bytesOf)),
-                    lackOfMemory());
+            fail(Collections.max(pending, Comparator.comparingLong(OneShots::bytesOf)), lackOfMemory());
         }
     }
 
@@ -200,11 +198,15 @@ public final class OneShots implements Audience {
         unstarted.add(shot);
     }
 
-    long largestBytes() { return pending.stream().mapToLong(OneShots::bytesOf).max().orElse(0); }
+    long largestBytes() {
+        return pending.stream().mapToLong(OneShots::bytesOf).max().orElse(0);
+    }
 
-private static long bytesOf(OneShot shot) { return shot.heldBytes + shot.bytes(); }
+    private static long bytesOf(OneShot shot) {
+        return shot.heldBytes + shot.bytes();
+    }
 
-String lackOfMemory() {
+    String lackOfMemory() {
         return "The queries under way would exceed " + room.limitMiB() + " MiB. Try again soon, or ask for less.";
     }
 

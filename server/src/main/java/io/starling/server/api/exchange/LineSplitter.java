@@ -1,9 +1,11 @@
 package io.starling.server.api.exchange;
 
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
+import io.starling.server.api.json.WriteDraft;
 import java.util.Arrays;
 
 /** Cuts a body into parsed lines, wherever its chunks end. A line that is too long, or finds no room, is skipped, and fails alone. */
@@ -14,6 +16,8 @@ public final class LineSplitter {
     private final Budget.Account memory;
     private final Lines.Taker lines;
     private final Parser parser;
+    private final BadLines badLines;
+    private final Lines.Taker counting = new Counting();
     private byte[] partial = EMPTY;
     private int partialLength;
     private long begunNanos = Budget.NOT_WAITING;
@@ -24,18 +28,34 @@ public final class LineSplitter {
         void readAll(byte[] bytes, int from, int to, Lines.Taker taker);
     }
 
-    /** No chunk may be longer than the longest line. */
-    public LineSplitter(int mostLineBytes, Budget.Account memory, Lines.Taker lines) {
-        this(mostLineBytes, memory, Lines::readAll, lines);
+    private final class Counting implements Lines.Taker {
+        @Override
+        public void take(WriteDraft write) {
+            lines.take(write);
+            badLines.count(false);
+        }
+
+        @Override
+        public void take(Line line) {
+            lines.take(line);
+            badLines.count(line instanceof Line.Bad);
+        }
     }
 
-    public LineSplitter(int mostLineBytes, Budget.Account memory, Parser parser, Lines.Taker lines) {
+    /** No chunk may be longer than the longest line. */
+    public LineSplitter(int mostLineBytes, Budget.Account memory, Workers workers, Lines.Taker lines) {
+        this(mostLineBytes, memory, workers, Lines::readAll, lines);
+    }
+
+    public LineSplitter(int mostLineBytes, Budget.Account memory, Workers workers, Parser parser, Lines.Taker lines) {
+        badLines = new BadLines(workers);
         this.parser = parser;
         this.mostLineBytes = mostLineBytes;
         this.memory = memory;
         this.lines = lines;
     }
 
+    /** It may throw after some of its lines, as {@link BadLines} does. Nothing more may be read then. */
     public void chunk(byte[] bytes) {
         int end = bytes.length;
         while (end > 0 && bytes[end - 1] != '\n') {
@@ -47,7 +67,11 @@ public final class LineSplitter {
             keep(bytes, 0, start - 1);
             endLine();
         }
-        parser.readAll(bytes, start, end, lines);
+        try {
+            parser.readAll(bytes, start, end, counting);
+        } finally {
+            badLines.endTurn();
+        }
         keep(bytes, end, bytes.length - end);
     }
 

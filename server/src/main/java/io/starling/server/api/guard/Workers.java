@@ -10,8 +10,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Threads for work that would hold up an event loop or an actor. Each task starts at once, since one may wait long. */
 public final class Workers implements Executor, AutoCloseable {
+    /** How many bodies with many bad lines are read at a time. */
+    public static final int BAD_BODIES = 16;
+
     /** Parsing and preparing this much takes some 20 ms, and several times its size on the heap. */
     private static final int HEAVY_BYTES = 1 << 20;
+
+    public final Semaphore turnsForBadLines = new Semaphore(BAD_BODIES);
 
     // A request has one task at a time, so the limit on connections bounds the threads. An idle node has none.
     private final ExecutorService threads = new ThreadPoolExecutor(

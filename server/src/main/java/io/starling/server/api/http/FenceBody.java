@@ -11,6 +11,7 @@ import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.LineSplitter;
+import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.ByteBuilder;
@@ -47,7 +48,8 @@ final class FenceBody implements Body, Lines.Taker {
         this.exchange = exchange;
         stamp = StampHeaders.read(exchange.request.headers());
         this.disk = disk;
-        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, FenceReader::readAll, this);
+        splitter = new LineSplitter(
+                Limits.WRITE_LINE_BYTES, exchange.memory, exchange.workers, FenceReader::readAll, this);
         exchange.response.type(Response.JSON_LINES);
     }
 
@@ -68,9 +70,13 @@ final class FenceBody implements Body, Lines.Taker {
 
     @Override
     public void chunk(byte[] bytes) {
-        stopped = spool == null ? null : spool.refusal();
-        if (stopped == null) {
-            splitter.chunk(bytes);
+        stopped = spool == null || stopped != null ? stopped : spool.refusal();
+        try {
+            if (stopped == null) {
+                splitter.chunk(bytes);
+            }
+        } catch (Refusal tooBad) {
+            stopped = tooBad.reason;
         }
     }
 

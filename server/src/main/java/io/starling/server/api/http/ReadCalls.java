@@ -7,6 +7,7 @@ import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
 import io.starling.model.WriteRules;
+import io.starling.server.api.exchange.BadLines;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
@@ -54,12 +55,7 @@ final class ReadCalls {
 
     void queryAll(Exchange exchange) {
         exchange.read(new WholeBody(exchange, lines -> {
-            var batch = new QueryBatch();
-            // This charset keeps the bytes as they are, so that bad UTF-8 is found in its own line.
-            new String(lines, StandardCharsets.ISO_8859_1)
-                    .lines()
-                    .filter(line -> !line.isBlank())
-                    .forEach(line -> batch.add(() -> QueryReader.parse(line.getBytes(StandardCharsets.ISO_8859_1))));
+            QueryBatch batch = readBatch(lines, new BadLines(exchange.workers));
             batch.ask(exchange.ports().queries(), exchange.reply(answers -> {
                 if (!exchange.memory.addAnswer(QueryBatch.heldBytes(answers))) {
                     throw Refusal.unavailable(exchange.memory.refusal());
@@ -76,6 +72,24 @@ final class ReadCalls {
                 });
             }));
         }));
+    }
+
+    private static QueryBatch readBatch(byte[] lines, BadLines badLines) {
+        var batch = new QueryBatch();
+        try {
+            // This charset keeps the bytes as they are, so that bad UTF-8 is found in its own line.
+            new String(lines, StandardCharsets.ISO_8859_1)
+                    .lines()
+                    .filter(line -> !line.isBlank())
+                    .forEach(line -> {
+                        batch.add(() -> QueryReader.parse(line.getBytes(StandardCharsets.ISO_8859_1)));
+                        badLines.count(
+                                !batch.entries().get(batch.entries().size() - 1).isValid());
+                    });
+        } finally {
+            badLines.endTurn();
+        }
+        return batch;
     }
 
     void watchOnWebSocket(Exchange exchange) {

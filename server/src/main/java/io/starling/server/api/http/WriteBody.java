@@ -17,6 +17,7 @@ import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.LineSplitter;
+import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.LiveWriters;
@@ -111,6 +112,7 @@ final class WriteBody implements Body, Lines.Taker {
 
     private boolean granted;
     private boolean ended;
+    private boolean cutShort;
     private @Nullable String stopped;
 
     WriteBody(Exchange exchange, WritePort writes, Budget disk) {
@@ -121,7 +123,7 @@ final class WriteBody implements Body, Lines.Taker {
         heldNanos = StampHeaders.heldNanos(exchange.request.headers());
         copies = exchange.copies();
         arriving = Arrival.live(writes.nanos());
-        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
+        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, exchange.workers, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
         endless = !held && stamp.equals(Stamp.NONE) ? new EndlessOrder(exchange.memory, writes::nanos) : null;
         if (!held && exchange.request.headers().contains(HALF_DUPLEX)) {
@@ -153,6 +155,9 @@ final class WriteBody implements Body, Lines.Taker {
     /** A file's load ends by itself, and its sender may read no reply before that. */
     @Override
     public Optional<String> deadEnd() {
+        if (cutShort && !held) {
+            return Optional.ofNullable(stopped);
+        }
         return endless == null || arriving.kind() == Arrival.Kind.BULK ? Optional.empty() : endless.deadEnd();
     }
 
@@ -169,10 +174,16 @@ final class WriteBody implements Body, Lines.Taker {
 
     @Override
     public void chunk(byte[] bytes) {
-        stopped = spool == null ? null : spool.refusal();
-        if (stopped == null) {
-            splitter.chunk(bytes);
-        } else {
+        stopped = spool == null || stopped != null ? stopped : spool.refusal();
+        try {
+            if (stopped == null) {
+                splitter.chunk(bytes);
+            }
+        } catch (Refusal tooBad) {
+            stopped = tooBad.reason;
+            cutShort = true;
+        }
+        if (stopped != null) {
             exchange.onDropped(arriving);
         }
     }

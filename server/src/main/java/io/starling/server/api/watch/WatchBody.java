@@ -47,7 +47,7 @@ public final class WatchBody implements Body, Lines.Taker {
         this.stream = stream;
         this.opening = opening;
         number = UrlParameters.whole(exchange.request, POST);
-        splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, this);
+        splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, exchange.workers, this);
     }
 
     public static WatchBody opening(Exchange exchange, WatchStream stream) {

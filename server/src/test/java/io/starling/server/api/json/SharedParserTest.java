@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +48,7 @@ class SharedParserTest {
             }
         }
         List<Line> together = new ArrayList<>();
-        var splitter = new LineSplitter(1 << 20, new Budget("", 1 << 30).open(), new Lines.Taker() {
+        var splitter = new LineSplitter(1 << 20, new Budget("", 1 << 30).open(), new Workers(1), new Lines.Taker() {
             @Override
             public void take(WriteDraft write) {
                 together.add(new Line.Writing(write.build(), Double.NaN));
