@@ -393,7 +393,7 @@ final class Simulation {
         long lostNanos = world.nanos();
         boolean removed = moments.awaitRemoval(victim, REMOVAL_NANOS);
         world.runFor(millis(1_000));
-        if (writers.hasAcknowledgedSince(lostNanos)) {
+        if (writers.hasAcknowledgedSince(lostNanos) && !hasCopiesOnTwoMachinesWithout(victim)) {
             throw new Violation(Promise.DURABLE, "one machine acknowledged a write before the retirement of " + victim);
         } else if (!removed) {
             throw new Violation(Promise.PROGRESS, victim + " was not removed in time");
@@ -404,6 +404,12 @@ final class Simulation {
                 .orElseThrow();
         note("retire " + victim);
         cluster.drainAt(other, DrainRequest.newBuilder().setNode(victim).build());
+    }
+
+    /** A draining node's copies commit until its drain has replaced them. */
+    private boolean hasCopiesOnTwoMachinesWithout(String victim) {
+        await(cluster::askStatus, () -> cluster.status().getShardsCount() > 0, () -> "no node gives a status");
+        return cluster.keepsAllOnTwoMachinesWithout(victim);
     }
 
     private void overload() {
