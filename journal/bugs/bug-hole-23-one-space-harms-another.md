@@ -26,3 +26,6 @@ The first version counted one file in each job. After several quick restarts the
 **Cost.** With several spaces, events take three quarters of their room. A store that is over half full reads each file once more, and all after a start. A burst that fills the last quarter faster than the disk thins still deletes whole files.
 
 **Test.** `ThinningTest`, which fails without it. On real nodes the quiet space kept all 400, also through a kill of all nodes.
+
+**What broke this fix.** An independent test, run by a model, found two faults. A reader without a cursor began in records from before its space, and then ran into the gap. `SpaceFloors` now tells it where to begin.
+And deleted spaces kept an equal share, so theirs now go first. `ThinningTest` has a case for each.

@@ -124,7 +124,7 @@ final class FenceService {
         catalogRepair.tick();
         store.prune();
         if (env.level().current() >= Level.SIX && store.catalog.spaces.lastNumber() > 0) {
-            store.events.shareRoom();
+            store.events.shareRoom(space -> store.catalog.spaces.isDeletedBy(space, store.catalog.step()));
         }
         store.events.trim(backlog.head().getSnapshot(), TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos));
         reviewEvents();

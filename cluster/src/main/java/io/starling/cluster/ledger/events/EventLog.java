@@ -171,6 +171,7 @@ public final class EventLog {
 
     /** Takes a peer's records, of which the first covers this snapshot. */
     void fill(long after, List<EventRecord> records) {
+        records.forEach(record -> record.getThinnedMap().forEach(store.spaceFloors::raise));
         if (Pieces.isPiece(records.get(0))) {
             fillPiece(records.get(0));
             return;
@@ -351,13 +352,6 @@ public final class EventLog {
                 () -> {});
         replaced.forEach(file -> shorten(file, file.after));
         list(next);
-    }
-
-    /** The snapshot of the space's last event that is known to have been taken out, or 0. */
-    long thinnedThrough(int space) {
-        return files.stream()
-                .mapToLong(file -> file.tally == null ? 0 : file.tally.thinned.getOrDefault(space, 0L))
-                .reduce(0, Math::max);
     }
 
     void delete(EventFile file) {

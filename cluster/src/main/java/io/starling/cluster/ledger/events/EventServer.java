@@ -36,6 +36,7 @@ public final class EventServer {
     /** The function is as {@link EventRepair#expiredThrough}. */
     public void read(EventsAsk ask, IntToLongFunction expiredThrough, Consumer<EventsResult> reply) {
         var result = EventsResult.newBuilder().setToken(ask.getToken());
+        long spaceFloor = store.spaceFloors.of(SpacePrefix.spaceOf(ask.getChannel()));
         int[] open = {1};
         Runnable onPart = () -> {
             if (--open[0] == 0) {
@@ -54,9 +55,7 @@ public final class EventServer {
                             .setGoneThrough(keptAfter == 0 ? 0 : store.floor())
                             .setUnexpired(keptAfter > expiredThrough.applyAsLong(from.getShard()));
                     if (reader.thinnedThrough != 0) {
-                        long gone = Math.max(
-                                reader.thinnedThrough,
-                                store.log(from.getShard()).thinnedThrough(SpacePrefix.spaceOf(ask.getChannel())));
+                        long gone = Math.max(reader.thinnedThrough, spaceFloor);
                         found.setKeptAfter(gone).setGoneThrough(gone);
                     }
                     result.addShards(found);
@@ -69,7 +68,10 @@ public final class EventServer {
                                 from.getAfter(),
                                 expiredThrough.applyAsLong(from.getShard()))
                         : from.getAfter();
-                if (unbrokenAfter > from.getAfter()) {
+                if (ask.getSeeksOldest() && spaceFloor > unbrokenAfter) {
+                    reader.thinnedThrough = spaceFloor; // Records from before the space began do not show its gap.
+                    then.accept(0);
+                } else if (unbrokenAfter > from.getAfter()) {
                     then.accept(unbrokenAfter);
                 } else {
                     read(from.getShard(), copy, from.getAfter(), reader, then);

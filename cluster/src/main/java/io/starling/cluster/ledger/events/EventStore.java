@@ -11,6 +11,7 @@ import io.starling.cluster.wire.FenceReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ public final class EventStore {
     long bytes;
 
     final long mostBytes;
+    final SpaceFloors spaceFloors = new SpaceFloors(this);
 
     private final Disk disk;
     private final long keptMicros;
@@ -62,6 +64,7 @@ public final class EventStore {
                 .forEach(disk::delete);
         for (String name : disk.list()) {
             recover(name);
+            spaceFloors.recover(name);
             if (name.matches(FLOOR_FILE + "[0-9]{1,18}")) {
                 floor = Math.max(floor, Long.parseLong(name.substring(FLOOR_FILE.length())));
             }
@@ -129,12 +132,13 @@ public final class EventStore {
                 file = oldestFile()) {
             raiseFloor(file.through);
             log(file.shard).delete(file);
+            spaceFloors.forgetThrough(floor - keptMicros);
         }
     }
 
     /** For a cluster with several spaces, from level 6 on. Release 0.6.0 would take a thinned record for a whole one. */
-    public void shareRoom() {
-        thinning.review();
+    public void shareRoom(IntPredicate isDeleted) {
+        thinning.review(isDeleted);
     }
 
     List<EventFile> closedFiles() {
@@ -163,16 +167,19 @@ public final class EventStore {
     /** Whatever the lane does next finds the floor on disk. */
     void raiseFloor(long snapshot) {
         if (snapshot > floor) {
-            String before = FLOOR_FILE + floor;
+            renameEmptyFile(FLOOR_FILE + floor, FLOOR_FILE + snapshot);
             floor = snapshot;
-            onLane(
-                    0,
-                    folder -> {
-                        folder.open(before).close();
-                        folder.rename(before, FLOOR_FILE + snapshot);
-                    },
-                    () -> {});
         }
+    }
+
+    void renameEmptyFile(String before, String after) {
+        onLane(
+                0,
+                folder -> {
+                    folder.open(before).close();
+                    folder.rename(before, after);
+                },
+                () -> {});
     }
 
     /** Takes for how long the file has got events. */

@@ -12,9 +12,10 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
- * Shares a store's room among the spaces. Before it is full, the space that has most loses its oldest events, so that whole
+ * Shares a store's room among the spaces. Before it is full, a deleted space or else the one with most loses its oldest events, so that whole
  * files need not go. It has one job on the lane at a time.
  */
 final class Thinning {
@@ -25,13 +26,19 @@ final class Thinning {
     long reached;
 
     private final EventStore store;
+    private IntPredicate isDeleted = space -> false;
     private boolean busy;
 
     Thinning(EventStore store) {
         this.store = store;
     }
 
-    void review() {
+    void review(IntPredicate deleted) {
+        isDeleted = deleted;
+        review();
+    }
+
+    private void review() {
         if (busy || store.bytes <= store.mostBytes / 2) {
             return;
         }
@@ -44,10 +51,9 @@ final class Thinning {
             Map<Integer, Long> bySpace = new TreeMap<>();
             files.forEach(file -> bytesOf(file).forEach((space, bytes) -> bySpace.merge(space, bytes, Long::sum)));
             if (bySpace.size() > 1) {
-                thinOldest(
-                        files,
-                        Collections.max(bySpace.entrySet(), Map.Entry.comparingByValue())
-                                .getKey());
+                Comparator<Integer> goesFirst = Comparator.comparing((Integer space) -> isDeleted.test(space))
+                        .thenComparing(space -> bySpace.getOrDefault(space, 0L));
+                thinOldest(files, Collections.max(bySpace.keySet(), goesFirst));
             }
         }
     }
@@ -99,6 +105,7 @@ final class Thinning {
         run(disk -> copy.write(disk, ends), whole -> {
             if (whole && ends.equals(endsOf(sources)) && store.closedFiles().containsAll(sources)) {
                 copy.file.tally = copy.tally;
+                copy.tally.thinned.forEach(store.spaceFloors::raise);
                 reached = copy.file.through;
                 store.log(copy.file.shard).replaceBy(copy.file);
             } else {

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,7 +49,7 @@ class ThinningTest {
         for (int step = 1; step <= 3000; step++) {
             store.log(0).add(step(random.nextInt(20), random.nextInt(10) == 0 ? 1 : 0));
             store.log(0).sync();
-            store.shareRoom();
+            store.shareRoom(space -> false);
             store.trim(snapshot, 0);
             while (random.nextInt(30) > 0) {
                 Optional.ofNullable((random.nextBoolean() ? jobs : sequels).poll())
@@ -74,11 +75,56 @@ class ThinningTest {
         Pieces.of(step).forEach(piece -> PieceFile.append(disk, name, piece));
         store.recover(name);
 
-        store.shareRoom();
+        store.shareRoom(space -> false);
         settle();
         handOver();
 
         assertOnlyTheFloodHasAGap();
+    }
+
+    @Test
+    void aReaderWithoutACursorStartsPastTheGapThoughOlderRecordsShowNone() {
+        var first = EventRecord.newBuilder().setThrough(++snapshot);
+        store.log(0).add(first.addRuns(run(QUIET, 600)).build());
+        fill(20, 0, space -> false);
+        long start = checkedReadStart(FLOOD);
+
+        assertThat(oldestOf(FLOOD)).isPositive().isEqualTo(start);
+        handOver();
+        assertThat(oldestOf(FLOOD)).isEqualTo(start);
+        assertThat(oldestOf(QUIET)).isZero();
+    }
+
+    @Test
+    void aDeletedSpacesEventsGoFirst() {
+        fill(6, 12, space -> space == 1);
+
+        assertOnlyTheFloodHasAGap();
+    }
+
+    private void fill(int furtherOfFlood, int ofQuiet, IntPredicate deleted) {
+        for (int step = 0; step < 400; step++) {
+            store.log(0).add(step(furtherOfFlood, ofQuiet));
+            store.log(0).sync();
+            store.shareRoom(deleted);
+            settle();
+        }
+    }
+
+    private long oldestOf(String channel) {
+        return read(channel, 0, true).getKeptAfter();
+    }
+
+    private ShardEvents read(String channel, long after, boolean seeksOldest) {
+        var ask = EventsAsk.newBuilder()
+                .setChannel(channel)
+                .setSeeksOldest(seeksOldest)
+                .setMostBytes(4 << 20)
+                .addShards(EventsFrom.newBuilder().setAfter(after));
+        List<EventsResult> results = new ArrayList<>();
+        new EventServer(store, this::copy).read(ask.build(), shard -> store.expiredThrough(), results::add);
+        settle();
+        return results.get(0).getShards(0);
     }
 
     private void assertOnlyTheFloodHasAGap() {
@@ -92,14 +138,7 @@ class ThinningTest {
         long start = 0;
         ByteString events = ByteString.EMPTY;
         for (long after = 0; after < snapshot; ) {
-            var ask = EventsAsk.newBuilder()
-                    .setChannel(channel)
-                    .setMostBytes(4 << 20)
-                    .addShards(EventsFrom.newBuilder().setAfter(after));
-            List<EventsResult> results = new ArrayList<>();
-            new EventServer(store, this::copy).read(ask.build(), shard -> store.expiredThrough(), results::add);
-            settle();
-            ShardEvents found = results.get(0).getShards(0);
+            ShardEvents found = read(channel, after, false);
             assertThat(found.getUnexpired()).isFalse();
             start = Math.max(start, found.getKeptAfter());
             after = Math.max(start, found.getThrough());
