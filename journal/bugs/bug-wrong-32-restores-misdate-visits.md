@@ -15,3 +15,8 @@
 **Cost.** None.
 
 **Tests.** `RestoredBackupsTest.aLaterBackupsVisitReplacesOneThatHasEnded`, `aSpacesOwnBackupDoesNotBackdateALaterVisit` and `noBackupBackdatesAVisitWhoseStartTheSpaceHasSeen` failed without the fix.
+
+## What broke this fix
+
+The independent test of this fix, run by a model, found two more cases after backups in order. A visit whose object had just moved out under `leaveAfterSeconds` was not taken from the later one. And a visit whose fence had changed its channel began at the time of the restore.
+Both now follow the backup, and `RestoredBackupsTest` has them.

@@ -405,9 +405,7 @@ final class Judge {
                         downMicros - (object.isPresent(snapshot) ? 0 : snapshot - Math.min(snapshot, exported)));
             }
             visit = visits.add(object.slot, edition.fence);
-        } else if (visit == Visits.NONE
-                || !visits.has(visit, Visits.FOUND_INSIDE)
-                || visits.snapshot(visit) <= stored.getSnapshot()) {
+        } else if (visit == Visits.NONE || !beganSooner(visit, stored)) {
             return;
         }
         int flags = (visits.flags(visit) & ~Visits.FOUND_INSIDE)
@@ -428,7 +426,7 @@ final class Judge {
         boolean ends = visit != Visits.NONE
                 && visits.snapshot(visit) < later.getSnapshot()
                 && visits.enteredMillis(visit) != later.getEntered()
-                && object.isInside(edition, snapshot);
+                && mayVisit(edition);
         if (ends) {
             leave(visit, edition, Reason.MOVED, new Sighting(object.state, later.getEntered()));
         }
@@ -437,11 +435,28 @@ final class Judge {
 
     /** Begins a visit from a backup with an event, if it holds and the object lacks it. Returns whether it did. */
     boolean reenter(Edition edition, StoredVisit stored) {
-        boolean begins = visits.find(object.slot, edition.fence) == Visits.NONE && object.isInside(edition, snapshot);
+        boolean begins = visits.find(object.slot, edition.fence) == Visits.NONE && mayVisit(edition);
         if (begins) {
             enter(edition, Reason.MOVED, stored.getEntered(), Visits.FOUND_INSIDE);
         }
         return begins;
+    }
+
+    /** A backup's visit may be waiting for its object to come back. */
+    private boolean mayVisit(Edition edition) {
+        return edition.leaveAfterMicros > 0
+                ? object.isPresent(snapshot) && object.matches(edition)
+                : object.isInside(edition, snapshot);
+    }
+
+    private boolean beganSooner(int visit, StoredVisit stored) {
+        // A restored change of channel begins a visit anew, which the backup's cluster did before.
+        return visits.snapshot(visit) == stored.getSnapshot()
+                ? exact
+                        && stored.getRebegun()
+                        && visits.has(visit, Visits.REBEGUN)
+                        && stored.getEntered() < visits.enteredMillis(visit)
+                : visits.has(visit, Visits.FOUND_INSIDE) && visits.snapshot(visit) > stored.getSnapshot();
     }
 
     /** Sets the object's timers to when they are due. */

@@ -159,6 +159,40 @@ class RestoredBackupsTest {
         assertThat(second.object("car").getVisitsList()).hasSize(1).isEqualTo(visits);
     }
 
+    @ParameterizedTest(name = "the older has an earlier visit: {0}")
+    @ValueSource(booleans = {false, true})
+    void aLaterBackupBringsAVisitThatWaitsForItsObject(boolean wasInside) {
+        FenceOp.Builder patient = fences(1).get(0).toBuilder();
+        patient.getPutBuilder().setLeaveAfterSeconds(20);
+        List.of(first, second).forEach(table -> table.take(List.of(patient.build()), List.of()));
+        first.write(wasInside ? REPORT + 1 : "id:'car' lon:9 lat:9 seq:1");
+        second.restore(first.backup());
+        first.write(REMOVAL + 2);
+        first.write(REPORT + 3, "id:'car' lon:9 lat:9 seq:4");
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsList())
+                .hasSize(1)
+                .isEqualTo(first.object("car").getVisitsList());
+    }
+
+    @Test
+    void aLaterBackupTellsWhenAVisitBeganOnItsNewChannel() {
+        first.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        second.take(fences(1), List.of());
+        second.restore(first.backup());
+        FenceOp.Builder moved = fences(1).get(0).toBuilder();
+        moved.getPutBuilder().setVersion(9).setChannel("other");
+        List.of(first, second).forEach(table -> table.take(List.of(moved.build()), List.of()));
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsList())
+                .hasSize(1)
+                .isEqualTo(first.object("car").getVisitsList());
+    }
+
     private static void leaveAndBeFoundAgain(BackedUpTable table) {
         table.write("id:'car' lon:9 lat:9 seq:2");
         FenceOp.Builder moved = fences(1).get(0).toBuilder();
