@@ -13,3 +13,5 @@
 A window that follows how many records were done of late needs no rate. But one record that waits for memory would then have stopped `ingest` after 100 further ones, and not after 50,000.
 
 **Cost.** Each `ingest` asks for the status every 10 s. The shown rate misses up to a second's writes when the limit changes.
+
+**What broke this fix.** An independent test, run by a model, found that it lost records. A batch whose records had all been moved ahead has no offset to commit, and `ingest` took it for empty. `IngestLimitsIT` has that case.

@@ -29,3 +29,4 @@ The first version counted one file in each job. After several quick restarts the
 
 **What broke this fix.** An independent test, run by a model, found two faults. A reader without a cursor began in records from before its space, and then ran into the gap. `SpaceFloors` now tells it where to begin.
 And deleted spaces kept an equal share, so theirs now go first. `ThinningTest` has a case for each.
+The same test had a returning node fetch faster than it thinned, so whole files went. Fetching now waits while thinning is behind.

@@ -2,7 +2,10 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 /** {@code ingest} in a space that is at one of its limits. */
@@ -37,5 +40,31 @@ class IngestLimitsIT extends WithKafka {
         until(running, () -> committed() > 0);
 
         assertThat(committed()).isLessThan(2_000);
+    }
+
+    @Test
+    void aSlowSpaceGetsTheRecordsThatWereMovedAheadOfTheirOffsets() throws Exception {
+        upWithTopic(2);
+        try (var producer = producer()) {
+            for (int sent = 0; sent < 101; sent++) {
+                producer.send(new ProducerRecord<>("fixes", 0, "van", update("van", sent == 0 ? 101 : sent, "")))
+                        .get();
+            }
+        }
+        starling.run("spaces put rides --writes-per-second 20 --server 127.0.0.1:" + starling.port);
+
+        assertThat(outcomesIn(starling.run(ingest + " --space rides --until-caught-up")))
+                .isEqualTo(101);
+    }
+
+    private static int outcomesIn(String output) {
+        return Pattern.compile("(\\d+) applied, (\\d+) duplicate, (\\d+) superseded")
+                .matcher(output)
+                .results()
+                .mapToInt(tally -> IntStream.rangeClosed(1, 3)
+                        .map(kind -> Integer.parseInt(tally.group(kind)))
+                        .sum())
+                .max()
+                .orElse(0);
     }
 }

@@ -188,7 +188,7 @@ public final class Ingest {
 
     private void turn() {
         Polled records = reader.poll(unsettled.isEmpty() ? POLL : SHORT_POLL);
-        if (!records.nextOffsets().isEmpty()) {
+        if (!records.records().isEmpty() || !records.nextOffsets().isEmpty()) {
             var batch = new PolledBatch(records, client);
             unsettled.add(batch);
             unsettledBytes += batch.bytes();

@@ -194,7 +194,7 @@ public final class EventStore {
 
     /** Fetched events leave most of the room to the node's own. */
     boolean hasRoomToFetch() {
-        return waitingBytes < MOST_WAITING_BYTES / 8 && hasRoomFor(0);
+        return waitingBytes < MOST_WAITING_BYTES / 8 && !thinning.isBehind() && hasRoomFor(0);
     }
 
     void onLane(int jobBytes, Consumer<Disk> job, Runnable then) {

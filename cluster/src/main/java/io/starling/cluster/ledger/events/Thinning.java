@@ -33,6 +33,11 @@ final class Thinning {
         this.store = store;
     }
 
+    /** Whether it is at work, and half of the spare room is gone. */
+    boolean isBehind() {
+        return busy && store.bytes > store.mostBytes - store.mostBytes / SPARE_PART / 2;
+    }
+
     void review(IntPredicate deleted) {
         isDeleted = deleted;
         review();

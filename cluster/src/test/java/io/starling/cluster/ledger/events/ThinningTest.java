@@ -102,6 +102,19 @@ class ThinningTest {
         assertOnlyTheFloodHasAGap();
     }
 
+    @Test
+    void fetchingWaitsWhileItIsBehind() {
+        for (int step = 0; step < 75; step++) {
+            store.log(0).add(step(98, 1));
+        }
+        settle();
+
+        store.shareRoom(space -> false);
+        assertThat(store.hasRoomToFetch()).isFalse();
+        settle();
+        assertThat(store.hasRoomToFetch()).isTrue();
+    }
+
     private void fill(int furtherOfFlood, int ofQuiet, IntPredicate deleted) {
         for (int step = 0; step < 400; step++) {
             store.log(0).add(step(furtherOfFlood, ofQuiet));
