@@ -8,13 +8,16 @@ import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Echo;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
 import io.starling.cluster.wire.WordMessage;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Says a node's word while no beats are known to carry it: to the leader, and without that one's echo to every witness too.
@@ -51,6 +54,7 @@ public final class Herald {
     private final Env env;
     private final Voice voice;
     private final Audience audience;
+    private final Consumer<List<SpaceWord>> unheard;
     private final Timer timer;
     private final Runnable wake;
 
@@ -63,7 +67,9 @@ public final class Herald {
 
     private String contact = "";
 
-    public Herald(Env env, Voice voice, Audience audience) {
+    /** @param unheard takes the spaces with overdue writes of which no leader is known to have heard */
+    public Herald(Env env, Voice voice, Audience audience, Consumer<List<SpaceWord>> unheard) {
+        this.unheard = unheard;
         this.env = env;
         this.voice = voice;
         this.audience = audience;
@@ -118,6 +124,7 @@ public final class Herald {
         }
         awaited = true;
         if (voice.echoedUntilNanos() - now > 0) {
+            unheard.accept(List.of());
             timer.setAt(voice.echoedUntilNanos());
             return;
         }
@@ -166,6 +173,11 @@ public final class Herald {
             if (Speakers.isOverdue(word)) {
                 warnGateways(env);
             }
+            unheard.accept(word.getSpacesList().stream()
+                    .filter(space -> space.getAgeNanos() >= TicketBook.GRACE_NANOS)
+                    .toList());
+        } else {
+            unheard.accept(List.of());
         }
     }
 
