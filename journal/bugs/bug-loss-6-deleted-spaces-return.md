@@ -7,8 +7,8 @@ Apart from that, a later backup could not be restored into a space whose `maxIds
 
 **Cause.** Backups hold no deletions of spaces, and `restore` went by name. It lifted limits only if the file's were newer.
 
-**Fix.** `EndedSpaces` compares the file with the backups that each space has taken in. A space that a later backup lacked is left out, and so is one that its own cluster has made again since. One that the file lacks is kept. All are named, with exit code 1.
-The cluster's own backup still makes a deleted space again, which is how a mistaken deletion is undone. An unchanged `maxIds` is lifted while the restore runs.
+**Fix.** `EndedSpaces` compares the file with the backups that each space has taken in. A space that its own cluster has made again since is left out. One that only the older of two backups has is there in either order. Both are named, with exit code 1.
+To leave that one out was tried and undone, since restoring an older backup is how a mistaken deletion is mended. An unchanged `maxIds` is lifted while the restore runs.
 
 **Cost.** A restore that involves spaces first reads the whole cluster. One that was interrupted while it made its own cluster's space again must be finished with `--space`. Below level 6 nothing is named.
 

@@ -62,7 +62,7 @@ public final class EndedSpaces {
             }
         }
         if (hasLaterBackup()) {
-            absent.forEach(name -> found.add(new LeftOut(Cause.ENDED_SPACE, name)));
+            absent.forEach(name -> found.add(new LeftOut(Cause.REVIVED_SPACE, name)));
         }
         return found;
     }

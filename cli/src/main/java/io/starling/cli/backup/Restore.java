@@ -67,8 +67,11 @@ public final class Restore {
                 "Kept the fence %s: the file has another of that name, which may be newer",
                 "Where two clusters have put one fence differently, check it, and put the right one."),
         ENDED_SPACE(
-                "Left out the space %s: it may have been deleted after the backup",
-                "To restore a space that may have been deleted, make it if need be, and name it with --space."),
+                "Left out the space %s: it has been deleted and made again since the backup",
+                "To restore into a space that was made again, name it with --space."),
+        REVIVED_SPACE(
+                "Made the space %s again: a later backup lacks it, so it may have been deleted",
+                "Where a later backup lacks a space, delete that again unless you want it back."),
         LACKING_SPACE(
                 "Kept the space %s: it is from an earlier backup, and this one lacks it, so it may have been deleted",
                 "Where the file lacks a space, delete that if it has ended. For a backup of default alone, give --space default."),

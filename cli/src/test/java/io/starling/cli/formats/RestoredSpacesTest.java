@@ -38,7 +38,7 @@ class RestoredSpacesTest {
             second.client.spaces().delete("rides").join();
             assertThat(restore(second, "newer")).isZero();
             assertThat(restore(second, "older")).isOne();
-            assertThat(second.client.spaces().list().join()).hasSize(1);
+            assertThat(ids(second)).containsExactly("former");
         }
     }
 
