@@ -13,6 +13,9 @@ If no ledger folder survives, the fences and forwarders are gone too, and channe
 
 **Tests.** `LastCopiesTest.readersForwardersAndTheStatusHearOfAShardThatARecoveryGaveUp`. Four tests of `RecoverTest` had read over such a gap. They now demand the 410 first, and then the same events.
 
+**Left open.** An independent try, run by a model, found that readers and forwarders also pass the events of a shard's lost last writes, of which only the plan tells.
+The same mark would give a 410 after nearly every recovery. It was not tried. `RecoverTest.aReaderHearsOfTheEventsOfLostWrites` is expected to fail.
+
 ## Its leads
 
 | Lead | What came of it |

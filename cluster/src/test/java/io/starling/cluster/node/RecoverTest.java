@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoverTest {
     @Test
@@ -410,5 +411,23 @@ class RecoverTest {
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("recover.seeds", 5));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-26: only the plan tells of the events whose writes a recovery has lost",
+            withExceptions = AssertionError.class)
+    void aReaderHearsOfTheEventsOfLostWrites() {
+        var cluster = new Disaster(1, 3);
+        cluster.putFence("a", "depot", 10);
+        cluster.move("a", 10);
+        cluster.world.node("c").crash();
+        cluster.world.runFor(millis(2_000));
+        cluster.move("a", 11);
+        cluster.leaveOnly("c");
+        cluster.start("c");
+        cluster.recover("c");
+
+        assertThatThrownBy(() -> cluster.events("c")).hasMessageContaining("on no member's disk");
     }
 }
