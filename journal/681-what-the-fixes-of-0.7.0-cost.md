@@ -9,3 +9,13 @@
 | Seconds of CPU that the host withheld | 146, 1, 9 | 12, 1, 8 |
 
 No result was stale in any run, and none of about 25,000 checked answers in each was wrong. The two quiet pairs suggest one more core. Which fix takes it was not measured.
+
+The same runs were repeated on d4492455, after the fixes of crashes, holes and hangs.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| p99 of freshness, in ms | 40.8, 44.0, 40.0 | 42.8, 36.4, 39.2 |
+| The servers' cores | 11.0, 10.0, 10.5 | 10.5, 11.2, 10.7 |
+| Seconds of CPU that the host withheld | 3, 1, 1 | 0, 2, 1 |
+
+Again nothing was stale or wrong. These differences lie within those between runs.

@@ -296,20 +296,33 @@ class DrainTest {
 
     @Test
     void theLeadersDrainCostsNoNodeBehindABadLink() {
-        for (int end = 1; end <= 2; end++) {
-            var cluster = new TestCluster(4);
-            int leader = Integer.parseInt(
-                    cluster.await(s -> s.getProblemsCount() == 0).getLeader().substring(1));
+        drainTheLeaderBesideBadLinksFrom(1);
+        drainTheLeaderBesideBadLinksFrom(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-24: if every successor has a bad link, the node at its other end is removed",
+            withExceptions = AssertionError.class)
+    void norOneThatReachesNoOtherVoter() {
+        drainTheLeaderBesideBadLinksFrom(1, 2);
+    }
+
+    private static void drainTheLeaderBesideBadLinksFrom(int... ends) {
+        var cluster = new TestCluster(4);
+        int leader = Integer.parseInt(
+                cluster.await(s -> s.getProblemsCount() == 0).getLeader().substring(1));
+        for (int end : ends) {
             cluster.world.network().cut(name((leader + end) % 3), name(3));
             cluster.world.network().cut(name(3), name((leader + end) % 3));
-            cluster.world.runFor(millis(10_000));
-
-            cluster.drain(leader);
-            cluster.world.runFor(millis(20_000));
-
-            assertThat(cluster.status(leader).orElseThrow().getNodesList())
-                    .anyMatch(node -> node.getName().equals(name(3)));
         }
+        cluster.world.runFor(millis(10_000));
+
+        cluster.drain(leader);
+        cluster.world.runFor(millis(20_000));
+
+        assertThat(cluster.status(leader).orElseThrow().getNodesList())
+                .anyMatch(node -> node.getName().equals(name(3)));
     }
 
     private static void drainAndDiscard(TestCluster cluster, int... nodes) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node has just been called drained, and is then away until the cluster has forgotten it. */
 class LastingDrainTest {
@@ -94,6 +95,22 @@ class LastingDrainTest {
         awaitRemoval();
         node.resume();
         assertDrainedOnReturn(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-24: a node that was retired while absent takes work again if it restarts first",
+            withExceptions = AssertionError.class)
+    void aDrainThatItNeverHeardOfOutlastsAPowerLoss() {
+        cluster.undoDrain(3);
+        cluster.world.runFor(millis(10_000));
+        node.powerLoss();
+        awaitRemoval();
+        cluster.drain(3);
+        cluster.world.runFor(millis(10_000));
+        cluster.start(3);
+
+        assertDrainedOnReturn(true);
     }
 
     private void awaitRemoval() {

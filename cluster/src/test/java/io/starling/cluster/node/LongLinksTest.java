@@ -7,6 +7,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,12 +15,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that are far apart serve, and a minority of them still refuses within a second. */
 class LongLinksTest {
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;
     private List<String> all = List.of();
+    private int level = Level.ofThisRelease();
     private long seq;
 
     @ParameterizedTest
@@ -28,6 +31,16 @@ class LongLinksTest {
         start(size, tripMillis);
 
         assertServing(all);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-30: below level 6, no lease holds across long round trips",
+            withExceptions = AssertionError.class)
+    void soDoesEachBeforeTheUpgrade() {
+        level = Level.SIX - 1;
+
+        everyNodeServesWithoutABreak(3, 260);
     }
 
     @ParameterizedTest
@@ -126,7 +139,7 @@ class LongLinksTest {
     private void start(int size, int tripMillis) {
         all = List.of("a", "b", "c", "d", "e", "f", "g").subList(0, size);
         lengthen(tripMillis);
-        all.forEach(name -> nodes.start(name, all));
+        all.forEach(name -> nodes.start(name, all, 1, new Level("", level, level, next -> {})));
         world.runFor(millis(20_000));
     }
 
