@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `CertsCommandTest.anAddedNodeGetsNoTokenThatAnotherHasLost`.
+
+**The independent try** found that a token which had only lost a role or been tied to a space gets everything back, and that a folder made beforehand skips the check. Both are open. The first has a case that is expected to fail.

@@ -12,3 +12,6 @@ To start a task in the call itself would have broken callers that hand a write t
 **Cost.** One more task for each call. A write that has not been awaited yet leaves with a later one.
 
 **Test.** `test_backlog.py`: `test_calls_keep_their_order_however_they_are_awaited`.
+
+**Undone.** The independent try prepared five claims and awaited them until one won. The next write then sent the other four, and one whose task had been cancelled. That is worse than the bug, so the bug is open, and its test is expected to fail.
+Starting only earlier calls for the same object has not been tried.

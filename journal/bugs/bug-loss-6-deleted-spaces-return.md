@@ -13,3 +13,6 @@ To leave that one out was tried and undone, since restoring an older backup is h
 **Cost.** A restore that involves spaces first reads the whole cluster. One that was interrupted while it made its own cluster's space again must be finished with `--space`. Below level 6 nothing is named.
 
 **Test.** `RestoredSpacesTest`.
+
+**The independent try** found that a repeated restore lifted `maxIds` under a live fleet, and that a failed one left it lifted. That part is undone.
+It also found that only the backup's own cluster tells a space from the next of its name. Both are open, with cases that are expected to fail.

@@ -8,7 +8,6 @@ from urllib.parse import quote
 
 from .arguments import copies_arguments
 from .backlog import Backlog
-from .call_order import CallOrder, Pending
 from .fences import Events, FenceOp, FenceResult, change
 from .messages import (
     Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_member)
@@ -38,7 +37,6 @@ class Starling:
         self._backlog = Backlog(self._nodes.route)
         self._stream = Stream(self._nodes, self._backlog)
         self._turns = Turns(self._nodes, self._backlog)
-        self._order = CallOrder()
 
     async def __aenter__(self) -> Self:
         return self
@@ -52,30 +50,28 @@ class Starling:
         await self._nodes.route.close()
 
     @copies_arguments
-    def write(self, writes: Iterable[Write], *, live: bool = True) -> Pending[list[WriteResult]]:
+    async def write(self, writes: Iterable[Write], *, live: bool = True) -> list[WriteResult]:
         """Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
 
         :param live: False for a file's load, whose waits then make nobody's results stale
         """
-        return self._order.call(lambda: self._turns.write([with_release_key(write) for write in writes], live))
+        return await self._turns.write([with_release_key(write) for write in writes], live)
 
     @copies_arguments
-    def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
-              condition: Filter | None = None) -> Pending[WriteResult]:
+    async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
+                    condition: Filter | None = None) -> WriteResult:
         """Of the holders who want this mark on an object that is there and matches, one gets `applied`."""
-        return self._mark({"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds,
-                           "if": condition or {}, "key": uuid.uuid4().hex})
+        return await self._mark({"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds,
+                                 "if": condition or {}, "key": uuid.uuid4().hex})
 
-    @copies_arguments
-    def renew(self, id: str, mark: str, holder: str, ttl_seconds: float) -> Pending[WriteResult]:
+    async def renew(self, id: str, mark: str, holder: str, ttl_seconds: float) -> WriteResult:
         """`conflict` means that the claim is lost."""
-        return self._mark(
+        return await self._mark(
             {"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds, "renew": True})
 
-    @copies_arguments
-    def release(self, id: str, mark: str, holder: str) -> Pending[WriteResult]:
+    async def release(self, id: str, mark: str, holder: str) -> WriteResult:
         """Leaves another holder's mark alone."""
-        return self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
+        return await self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
 
     @copies_arguments
     async def query(self, query: Query) -> Result:
@@ -140,13 +136,11 @@ class Starling:
                     raise
                 await self._fetch(path_of(name), None, "DELETE")
 
-    def _mark(self, mark: Mark) -> Pending[WriteResult]:
-        async def settle() -> WriteResult:
-            [result] = await self._turns.write([with_release_key(mark)], live=True)
-            if result["outcome"] == "invalid":
-                raise StarlingError(result["error"])
-            return result
-        return self._order.call(settle)
+    async def _mark(self, mark: Mark) -> WriteResult:
+        [result] = await self.write([mark])
+        if result["outcome"] == "invalid":
+            raise StarlingError(result["error"])
+        return result
 
     async def _read(self, path: str, body: bytes | None, method: str = "") -> Any:
         reply = await self._fetch(path, body, method)

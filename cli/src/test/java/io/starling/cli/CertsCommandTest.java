@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CertsCommandTest {
     @TempDir
@@ -79,6 +80,20 @@ class CertsCommandTest {
     void twoNodesCannotShareAFolder() {
         assertThatThrownBy(() -> certs("lb,n1", "lb,n2")).hasMessageContaining("first name");
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hole-25: an added node gives a token the roles that it has lost",
+            withExceptions = AssertionError.class)
+    void anAddedNodeGivesNoTokenARoleThatItHasLost() throws Exception {
+        certs("a");
+        Path edited = folder.resolve("a/tokens");
+        Files.writeString(edited, Files.readString(edited).replace("read,write ", "read "));
+
+        certs("b");
+
+        assertThat(folder.resolve("b/tokens")).content().doesNotContain("read,write ");
     }
 
     private void certs(String... nodes) throws Exception {

@@ -22,21 +22,16 @@ public final class RestoredLimits {
 
     private RestoredLimits() {}
 
-    /**
-     * Lifts the limits of an earlier backup that {@link #put} will replace, so that they hold nothing up. If they are the same,
-     * it lifts only that of ids, since the ids of both backups count for a while. They then pass for older, even in a repeat.
-     */
+    /** Lifts the limits of an earlier backup that {@link #put} will replace, so that they hold nothing up. They keep their time. */
     public static void liftOutdated(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
         for (Decision each : decide(admin, all, backup)) {
-            long changed = each.present.getLimitsChanged();
-            Space.Builder left = SpaceRules.limitsOf(each.present).toBuilder().clearMaxIds();
-            if (each.present.getLimitsRestored() && each.choice == Choice.TAKE) {
-                left.clearWritesPerSecond().clearStandingQueries();
-                admin.spaces().put(left.setRestoredFrom(changed).build()).join();
-            } else if (each.present.getLimitsRestored()
-                    && each.present.hasMaxIds()
-                    && each.saved.getRestoredFrom() == changed) {
-                admin.spaces().put(left.setRestoredFrom(changed - 1).build()).join();
+            if (each.choice == Choice.TAKE && each.present.getLimitsRestored()) {
+                admin.spaces()
+                        .put(Space.newBuilder()
+                                .setName(each.present.getName())
+                                .setRestoredFrom(each.present.getLimitsChanged())
+                                .build())
+                        .join();
             }
         }
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Backups from before and after a space was deleted. */
@@ -62,6 +63,9 @@ class RestoredSpacesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "loss-7: the ids of both backups count towards maxIds",
+            withExceptions = AssertionError.class)
     void theEarlierBackupsIdsDoNotKeepTheLaterOnesOut() throws Exception {
         Space limited = RIDES.toBuilder().setMaxIds(1).setRestoredFrom(1000).build();
         try (var first = new FixtureNode(folder.resolve("first"))) {
@@ -78,6 +82,25 @@ class RestoredSpacesTest {
 
             assertThat(ids(second)).contains("newer");
             assertThat(second.client.spaces().list().join()).anyMatch(each -> each.getMaxIds() == 1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-6: another cluster's backup goes into any space of its name",
+            withExceptions = AssertionError.class)
+    void aRepeatLeavesASpaceAloneThatWasMadeAgainInAnotherCluster() throws Exception {
+        try (var first = new FixtureNode(folder.resolve("first"))) {
+            makeWith(first, "former");
+            save(first, "backup");
+        }
+        try (var second = new FixtureNode(folder.resolve("second"))) {
+            restore(second, "backup");
+            second.client.spaces().delete("rides").join();
+            makeWith(second, "next");
+            restore(second, "backup");
+
+            assertThat(ids(second)).containsExactly("next");
         }
     }
 
