@@ -38,6 +38,6 @@ Each expected failure has a twin that bounds today's cost, and a line in the [kn
 
 Nobody hears a paused gateway, so the scripts' pauses could fail with `TRIED_UNMARKED`. Listing it as cut off was undone, since that also excused what it refuses after it wakes. Its writes now count from the pause's end (a case in `VerdictTest`).
 
-On four busy cores, three of five runs of `verify/partitions` reported `MINORITY_ANSWERED`. In the record that was examined, the progress had been made 3 s before the cut and had sat in a backlog. Allowing for the recorder's own stalls did not cure that. Progress is now dated by the newest ping or watch that its stream has answered, as other answers are by their requests (`VerdictTest.progressFromBeforeACutIsNoAnswerOfAMinority`, and two planted errors). CI does not run that script.
+On four busy cores, three of five runs of `verify/partitions` reported `MINORITY_ANSWERED`. In the record that was examined, the progress had been made 3 s before the cut and had sat in a backlog. Allowing for the recorder's own stalls did not cure that. Progress is now dated by the newest ping or watch that its stream has answered, as other answers are by their requests (`VerdictTest.progressFromBeforeACutIsNoAnswerOfAMinority`, and two planted errors). CI runs that script and `verify/campaign` last, when the machine is quiet.
 
 **Still missing.** Neither the random simulation nor `verify` uses sources or `forget`. The simulation checks no `until` for renewals without a key.
