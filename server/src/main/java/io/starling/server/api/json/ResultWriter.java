@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class ResultWriter {
     private static final long E7 = 10_000_000;
     private static final int PIECE_BYTES = 16 << 10;
+
+    /** No HTTP call takes or needs these, so a record that showed them could not be sent back. */
+    private static final Set<String> ONLY_IN_GRPC = Set.of(
+            "starling.v1.Forwarder.seen",
+            "starling.v1.ForwarderList.takes_seen",
+            "starling.v1.Space.limits_changed",
+            "starling.v1.Space.limits_restored",
+            "starling.v1.Space.restored_from");
 
     private final JsonGenerator json;
     private final MemberFields fields = new MemberFields();
@@ -235,7 +244,7 @@ public final class ResultWriter {
         endLine();
     }
 
-    /** One line with every field, under protobuf's JSON names, but with 64-bit integers as numbers. */
+    /** One line with every field for HTTP, under protobuf's JSON names, but with 64-bit integers as numbers. */
     public void status(Message status) throws IOException {
         value(status);
         json.writeRaw('\n');
@@ -245,7 +254,7 @@ public final class ResultWriter {
         if (value instanceof Message message) {
             json.writeStartObject();
             for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
-                if (!field.hasPresence() || message.hasField(field)) {
+                if ((!field.hasPresence() || message.hasField(field)) && !ONLY_IN_GRPC.contains(field.getFullName())) {
                     json.writeFieldName(field.getJsonName());
                     value(message.getField(field));
                 }
