@@ -69,6 +69,7 @@ public final class Agent implements Actor {
     private final Optional<Herald> herald;
     private final Leadership leadership;
     private final Affiliation affiliation;
+    private final boolean restarted;
     private final Founding founding;
     private final Rescue rescue;
     private final AdminCalls admin;
@@ -119,7 +120,8 @@ public final class Agent implements Actor {
                 "The sequencer's log is corrupt in its first record, and this node knows of no other. If its cluster has"
                         + " others, name them in --seeds. If not, restore a backup into a new cluster.");
         affiliation = new Affiliation(env.disk(), env.notes(), settings.clusterId());
-        if (affiliation.stored() != 0) {
+        restarted = affiliation.stored() != 0;
+        if (restarted) {
             affiliation.join(affiliation.stored());
         }
         founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);
@@ -129,7 +131,7 @@ public final class Agent implements Actor {
         if (settings.gateway()) {
             reach.start();
         }
-        border.open(affiliation.own(), affiliation.stored() != 0);
+        border.open(affiliation.own(), restarted);
         acquaintances = new Acquaintances(env, border, leadership);
         broker = new Broker(env);
         witness = new Witness(env, acquaintances);
@@ -335,6 +337,7 @@ public final class Agent implements Actor {
                 .setNotedTime(time.micros(now) == 0 ? notedTime.micros() : 0)
                 .setView(view.get().getVersion())
                 .setDrained(drainFile.isDrainedBy(border.cluster()))
+                .setRestarted(restarted)
                 .setSources(sourcesFile.names().hash())
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));

@@ -45,7 +45,7 @@ public final class Configuration {
     /** Oldest first. */
     private final Set<Long> drainRequests = new LinkedHashSet<>();
 
-    private final Set<Long> retired = new LinkedHashSet<>();
+    private final Set<Peer> retired = new LinkedHashSet<>();
 
     private List<Shard> shards = Collections.nCopies(Shards.COUNT, Shard.getDefaultInstance());
     private Set<String> keepers = Set.of();
@@ -133,7 +133,8 @@ public final class Configuration {
         relays = change.hasRelays() ? change.getRelays() : relays;
         keepLatest(drainRequests, change.getDrainRequestsList());
         keepLatest(retired, change.getRetiredList());
-        change.getJoinedList().forEach(node -> retired.remove(node.getPeer().getIncarnation()));
+        change.getJoinedList()
+                .forEach(node -> retired.removeIf(peer -> peer.getNode().equals(name(node))));
         change.getDroppedRegionsList().forEach(regions::remove);
         change.getRegionsList().forEach(region -> regions.put(region.getRegion().getId(), region));
         if (change.getRemovedCount() + change.getJoinedCount() > 0) {
@@ -178,12 +179,12 @@ public final class Configuration {
         return drainRequests.contains(drainRequest);
     }
 
-    /** Whether this absent process has been drained, which it may not know. */
-    public boolean hasRetired(Peer process) {
-        return retired.contains(process.getIncarnation());
+    /** The last processes of the absent nodes that have been drained, which they may not know. */
+    public Stream<Peer> retired() {
+        return retired.stream();
     }
 
-    private static void keepLatest(Set<Long> ids, List<Long> more) {
+    private static <T> void keepLatest(Set<T> ids, List<T> more) {
         ids.addAll(more);
         while (ids.size() > MOST_DRAIN_REQUESTS) {
             ids.remove(ids.iterator().next());

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.sim.SimNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node has just been called drained, and is then away until the cluster has forgotten it. */
 class LastingDrainTest {
@@ -98,19 +98,47 @@ class LastingDrainTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-24: a node that was retired while absent takes work again if it restarts first",
-            withExceptions = AssertionError.class)
     void aDrainThatItNeverHeardOfOutlastsAPowerLoss() {
+        retireAfter(node::powerLoss);
+        cluster.start(3);
+        assertDrainedOnReturn(true);
+
+        anUndoLastsToo();
+    }
+
+    @Test
+    void aDrainAfterItsCleanStopOutlastsARestartOfAll() {
+        retireAfter(() -> {
+            var stopper = new Stopper(cluster);
+            stopper.signal(List.of(3));
+            stopper.awaitExits();
+        });
+        IntStream.range(0, 3).forEach(other -> cluster.world.node(name(other)).powerLoss());
+        IntStream.range(0, 4).forEach(cluster::start);
+
+        assertDrainedOnReturn(true);
+    }
+
+    @Test
+    void anEmptyNodeReplacesARetiredOneEvenIfItIsGivenTheClustersId() {
+        retireAfter(node::wipe);
+        cluster.clusterId = cluster.admin(0).cluster();
+        cluster.start(3);
+        assertDrainedOnReturn(false);
+
+        node.powerLoss();
+        awaitRemoval();
+        cluster.start(3);
+        assertDrainedOnReturn(false);
+    }
+
+    private void retireAfter(Runnable departure) {
         cluster.undoDrain(3);
         cluster.world.runFor(millis(10_000));
-        node.powerLoss();
+        departure.run();
         awaitRemoval();
         cluster.drain(3);
         cluster.world.runFor(millis(10_000));
-        cluster.start(3);
-
-        assertDrainedOnReturn(true);
     }
 
     private void awaitRemoval() {

@@ -13,6 +13,7 @@ import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.Losses;
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -249,8 +250,10 @@ public final class Membership {
                         name,
                         roll.silentNanos(name, nowNanos) / 1_000_000);
                 change.addRemoved(name);
-                if (member.getDrain() == NodeRecord.Drain.FULL) {
+                if (staysDrained(member)) {
                     remember(member, change);
+                }
+                if (member.getDrain() == NodeRecord.Drain.FULL) {
                     size--;
                     countOneLess(losses);
                 } else {
@@ -292,8 +295,8 @@ public final class Membership {
     }
 
     private void remember(NodeRecord retired, Reconfiguration.Builder change) {
-        if (configuration.level() >= Level.SIX && !retired.getCrowdedOut()) {
-            change.addRetired(retired.getPeer().getIncarnation());
+        if (configuration.level() >= Level.SIX) {
+            change.addRetired(retired.getPeer());
         }
     }
 
@@ -352,26 +355,34 @@ public final class Membership {
                         && drained != contact.beat().getDrained());
     }
 
-    /**
-     * An operator's drain outlasts a restart, unless it was finished and the node had said that it stops. A node that was
-     * removed meanwhile remembers it by itself.
-     */
+    /** A node that was removed meanwhile may remember its drain by itself. One with an empty folder is a replacement. */
     private NodeRecord.Drain inheritedDrain(Contact contact) {
-        NodeRecord before = configuration.member(Configuration.name(contact.node()));
-        if (before == null) {
-            boolean drained = contact.beat().getDrained()
-                    || configuration.hasRetired(contact.node().getPeer())
-                    || retirements.values().stream()
-                            .flatMap(request -> retiredBy(request).stream())
-                            .anyMatch(
-                                    node -> node.getPeer().equals(contact.node().getPeer()));
-            return drained ? NodeRecord.Drain.FULL : NodeRecord.Drain.NONE;
-        }
-        return drainOf(before) == NodeRecord.Drain.FULL
-                        && !isCrowdedOut(before)
-                        && !(before.getLeaving() && configuration.hasLeft(before))
-                ? NodeRecord.Drain.FULL
-                : NodeRecord.Drain.NONE;
+        Peer process = contact.node().getPeer();
+        NodeRecord before = configuration.member(process.getNode());
+        boolean drained = before != null
+                ? staysDrained(before)
+                : contact.beat().getDrained()
+                        || retired()
+                                .filter(last -> last.getNode().equals(process.getNode()))
+                                .anyMatch(last ->
+                                        last.equals(process) || contact.beat().getRestarted());
+        return drained ? NodeRecord.Drain.FULL : NodeRecord.Drain.NONE;
+    }
+
+    /** An operator's drain outlasts a restart, unless it was finished and the node had said that it stops. */
+    private boolean staysDrained(NodeRecord member) {
+        return drainOf(member) == NodeRecord.Drain.FULL
+                && !isCrowdedOut(member)
+                && !(member.getLeaving() && configuration.hasLeft(member));
+    }
+
+    /** With those that the next change retires. */
+    private Stream<Peer> retired() {
+        return Stream.concat(
+                configuration.retired(),
+                retirements.values().stream()
+                        .flatMap(request -> retiredBy(request).stream())
+                        .map(NodeRecord::getPeer));
     }
 
     /** A node that keeps coming and going has one entry, with the largest size. */
