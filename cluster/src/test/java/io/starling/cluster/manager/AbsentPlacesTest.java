@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
 import static java.util.stream.Collectors.joining;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Machines and zones that are away for longer than a node stays a member. */
 class AbsentPlacesTest {
@@ -177,6 +179,39 @@ class AbsentPlacesTest {
         site.cluster.await(s -> s.getLostCount() == 1);
 
         assertThat(site.retire("c").getLostList()).noneMatch(NodeStatus::getDrained);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-23: a voter that has crashed waits for the voter of the absent machine",
+            withExceptions = AssertionError.class)
+    void aVoterThatCrashesMeanwhileServesAgain() {
+        var cluster = new TestCluster(3);
+        cluster.world.node(name(2)).crash();
+        cluster.world.runFor(millis(20_000));
+        checkState(cluster.place(1, 10).equals(List.of(Outcome.APPLIED)));
+
+        cluster.world.node(name(1)).crash();
+        cluster.start(1);
+        cluster.world.runFor(millis(30_000));
+
+        assertThat(cluster.place(1, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-23: on the way from three voters to five there are four, and one of three machines has two",
+            withExceptions = AssertionError.class)
+    void noMachineHasHalfOfTheVotesWhileVotersAreAdded() {
+        var site = new Site("abc", false);
+        site.cluster
+                .world
+                .network()
+                .tap((from, to, message) -> to.node().equals(name(4)) && message.hasConsensus() ? null : message);
+        site.addNode("a");
+        site.addNode("b");
+
+        assertThat(site.votes()).isIn("abc", "aabbc");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.manager.TestCluster.ledgerNodes;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway loses its links to many nodes, but reaches the leader and the ledger. */
 class CutOffGatewayTest {
@@ -95,5 +97,30 @@ class CutOffGatewayTest {
         cluster.world.network().heal();
         cluster.world.runFor(millis(500));
         assertThat(cluster.refusal(gateway)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-24: a gateway pings only 25 members and the ledger nodes, so it overlooks other hosts",
+            withExceptions = AssertionError.class)
+    void soItIsAmongManyNodes() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
+        List<String> hosts = List.of(name(19), name(24));
+        for (int node = 0; node < 30; node++) {
+            boolean isHost = hosts.contains(name(node));
+            cluster.roles.put(node, isHost ? Set.of(Role.REGIONS) : Set.of(Role.VOTER, Role.LEDGER));
+            cluster.start(node, isHost ? 1 : 0);
+        }
+        cluster.world.runFor(millis(15_000));
+        String gateway = name(cluster.status(0).orElseThrow().getLeader().equals(name(1)) ? 2 : 1);
+        checkState(cluster.refusal(gateway).isEmpty());
+
+        for (String host : hosts) {
+            cluster.world.network().cut(gateway, host);
+            cluster.world.network().cut(host, gateway);
+        }
+        cluster.world.runFor(millis(3000));
+
+        assertThat(cluster.refusal(gateway)).isPresent();
     }
 }

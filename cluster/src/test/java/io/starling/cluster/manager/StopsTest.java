@@ -9,12 +9,14 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that get SIGTERM go only once the others can serve without them. */
 class StopsTest {
@@ -120,6 +122,23 @@ class StopsTest {
         cluster.place(500, 10);
         cluster.await(status -> status.getNodesList().stream().allMatch(NodeStatus::getCaughtUp));
         return cluster;
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "one of two nodes waits for a successor until its time to stop is up",
+            withExceptions = AssertionError.class)
+    void oneOfTwoStopsAtOnce() {
+        var cluster = new TestCluster(List.of(name(0), name(1)));
+        cluster.start(0);
+        cluster.start(1);
+        cluster.world.runFor(millis(10_000));
+        var stopper = new Stopper(cluster);
+
+        stopper.signal(List.of(1));
+        stopper.runFor(5_000);
+
+        assertThat(stopper.gone).containsExactly(1);
     }
 
     private static void stop(TestCluster cluster, int node) {

@@ -33,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Whole nodes in a simulated world, seen through their admin ports. The first three are seeds and gateways. */
@@ -49,6 +50,8 @@ final class TestCluster {
     final Operator operator = new Operator();
     /** What the nodes are given at their next start. */
     long clusterId;
+
+    Supplier<Level> level = Level::unstored;
 
     private long seq;
     String lastRefusal = "";
@@ -126,7 +129,7 @@ final class TestCluster {
                 Retention.DEFAULT);
         nodes.put(
                 name(node),
-                operator.start(settings, world.node(name(node)), Level.unstored(), () -> start(node, hosts, machine)));
+                operator.start(settings, world.node(name(node)), level.get(), () -> start(node, hosts, machine)));
     }
 
     AdminPort admin(int node) {

@@ -19,6 +19,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that are far apart serve, and a minority of them still refuses within a second. */
 class LongLinksTest {
+    private static final List<String> SEEDS = List.of("a", "b", "c", "d", "e", "f", "g");
+
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;
     private List<String> all = List.of();
@@ -41,6 +43,23 @@ class LongLinksTest {
         level = Level.SIX - 1;
 
         everyNodeServesWithoutABreak(3, 260);
+    }
+
+    @Test
+    void soDoFortyNineNodes() {
+        start(49, 260);
+
+        assertServing(all.subList(0, 3));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-30: a gateway pings 25 members, which are no majority of 50",
+            withExceptions = AssertionError.class)
+    void soDoFifty() {
+        start(50, 260);
+
+        assertServing(all.subList(0, 3));
     }
 
     @ParameterizedTest
@@ -137,9 +156,12 @@ class LongLinksTest {
     }
 
     private void start(int size, int tripMillis) {
-        all = List.of("a", "b", "c", "d", "e", "f", "g").subList(0, size);
+        all = IntStream.range(0, size)
+                .mapToObj(i -> i < SEEDS.size() ? SEEDS.get(i) : "n" + i)
+                .toList();
+        List<String> seeds = all.stream().filter(SEEDS::contains).toList();
         lengthen(tripMillis);
-        all.forEach(name -> nodes.start(name, all, 1, new Level("", level, level, next -> {})));
+        all.forEach(name -> nodes.start(name, seeds, 1, new Level("", level, level, next -> {})));
         world.runFor(millis(20_000));
     }
 
