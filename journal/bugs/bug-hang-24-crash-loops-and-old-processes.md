@@ -18,4 +18,6 @@ A node in a loop stays a member, so that it still counts for a majority and keep
 **What is left.** A gateway pings only 25 members and the ledger nodes, so in a larger cluster it can overlook hosts. If all other voters have bad links, some successor must drop a node. A node that starts while one of three is absent fails `/settledz` until that one is back or retired, as it must, so Kubernetes sends it no callers.
 Nodes that have passed once stay ready.
 
-**Tests.** Three cases of `DepartingNodesTest` and both of `LoneSurvivorTest` failed before the fixes. One each of `DrainTest` and `CutOffGatewayTest` was expected to fail.
+**Tests.** Three cases of `DepartingNodesTest` and both of `LoneSurvivorTest` failed before the fixes. One each of `DrainTest` and `CutOffGatewayTest` was expected to fail, and each has another such case for what is left.
+
+The script for the old process later failed its set-up now and then. It always cut off the third node, and required that the lead stay, which it cannot if that node leads.

@@ -19,3 +19,4 @@ At 350 ms three did. In the fourth, one node was that far from two near ones, an
 The first fix needs `starling upgrade`. A gateway pings 25 members at most, so from 50 nodes on it has no proof of its own, and the old limit stays.
 
 **Tests.** `ThreeVotersTest.theyTakeWritesAcrossLongRoundTrips` was expected to fail. In `LongLinksTest`, three cases failed without the second fix, and six without the third.
+It also shows the limit: 49 nodes serve at 260 ms, and 50 are expected to fail.
