@@ -13,8 +13,16 @@ If no ledger folder survives, the fences and forwarders are gone too, and channe
 
 **Tests.** `LastCopiesTest.readersForwardersAndTheStatusHearOfAShardThatARecoveryGaveUp`. Four tests of `RecoverTest` had read over such a gap. They now demand the 410 first, and then the same events.
 
-**Left open.** An independent try, run by a model, found that readers and forwarders also pass the events of a shard's lost last writes, of which only the plan tells.
-The same mark would give a 410 after nearly every recovery. It was not tried. `RecoverTest.aReaderHearsOfTheEventsOfLostWrites` is expected to fail.
+## A shard's last writes
+
+**Found by** an independent try, run by a model. After a plan with only `writes after TIME`, readers and forwarders passed the events of those writes.
+
+**Fix.** Every shard that may have lost writes gets the mark. With that alone, readers waited for any absent keeper, which might have had the events. So the table also notes where the gap began, and one copy's word is enough.
+
+**Cost.** After most recoveries, each forwarder stops once and needs `--from`, and readers without a cursor get the 410 until that time has expired. After a return to 0.6.0, they can pass the gap only with `after=now`.
+All copies must come out alike, so a shard whose newest copy is on a node of 0.6.0 gets no mark. Nor does any if the survivors never knew a fence.
+
+**Test.** `RecoverTest.aReaderHearsOfTheEventsOfLostWrites`. The other tests that read after such a recovery now demand the 410 first.
 
 ## Its leads
 
@@ -22,4 +30,4 @@ The same mark would give a 410 after nearly every recovery. It was not tried. `R
 |---|---|
 | `drain --disk-lost` of a shard's last keeper exited 0, and the outage went on. | Only `recover` may give up writes, since clients must learn of that by a new id. The command now fails, and says so: `DrainCommandTest.itFailsIfTheClusterStillWaitsForALostDisksWrites`. |
 | `recover` overlooks a node that was absent for long. | It is found if it calls any surviving seed or voter. Otherwise, by reading, it was not. The survey now also asks the absent nodes that the log names: `SurveyTest`. One that nobody remembers, and that knows no survivor, cannot be found. |
-| A restore shuffles members who entered in one snapshot. | They arrived at the same moment, and are listed by shard. An id's shard depends on its space's number, so a restore into another space breaks such ties otherwise. Nothing was changed. |
+| A restore shuffles members who entered in one snapshot. | They arrived at the same moment, and are listed by shard. An id's shard depends on its space's number, so a restore into another space breaks such ties otherwise. [That is fixed](bug-restored-queue.md). |

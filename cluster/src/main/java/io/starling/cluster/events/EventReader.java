@@ -156,6 +156,8 @@ final class EventReader extends Errand implements FencePort.Events {
     private OptionalLong endOfLoss(ShardQueue queue, long nowNanos) {
         if (queue.keptAfter.isEmpty()) {
             return OptionalLong.empty();
+        } else if (queue.givenUpThrough > queue.through) {
+            return OptionalLong.of(queue.givenUpThrough);
         }
         long kept = Collections.min(queue.keptAfter.values());
         if (queue.keptAfter.keySet().containsAll(reads.shardMap.copies(queue.shard))) {

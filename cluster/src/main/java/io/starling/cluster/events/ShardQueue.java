@@ -35,6 +35,9 @@ final class ShardQueue {
     /** One of those knows that all the events which it lacks have expired. */
     boolean expired;
 
+    /** If this is beyond {@link #through}, no copy has an event in between. */
+    long givenUpThrough;
+
     private final ArrayDeque<EventRun> runs = new ArrayDeque<>(2);
 
     ShardQueue(int shard, Position after) {
@@ -61,6 +64,7 @@ final class ShardQueue {
             keptAfter.put(node, answer.getKeptAfter());
             goneThrough = Math.max(goneThrough, answer.getGoneThrough());
             expired |= !answer.getUnexpired();
+            givenUpThrough = answer.getGivenUp() ? answer.getKeptAfter() : givenUpThrough;
             return false;
         }
         boolean further = answer.getThrough() > through || !answer.getEvents().isEmpty();

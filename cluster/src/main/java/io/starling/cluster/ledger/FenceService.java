@@ -237,7 +237,9 @@ final class FenceService {
                     copy.newEvents.get(0).getAfter(),
                     copy.peers);
         }
-        return copy == null ? null : new EventCopy(copy.snapshot, copy.table.fences.lastEvent(), copy.peers);
+        return copy == null
+                ? null
+                : new EventCopy(copy.snapshot, copy.table.fences.lastEvent(), copy.peers, copy.table.lostTimes());
     }
 
     private void send(Address to, FenceMessage.Builder result) {

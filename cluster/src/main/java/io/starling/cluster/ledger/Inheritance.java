@@ -1,6 +1,8 @@
 package io.starling.cluster.ledger;
 
+import io.starling.api.v1.ShardFate;
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.ledger.files.CatalogFile;
 import io.starling.cluster.ledger.files.CheckpointWriter;
@@ -10,6 +12,7 @@ import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.Succession;
@@ -84,6 +87,15 @@ public final class Inheritance {
                                 || (alone && copy.step > step));
     }
 
+    /** All copies that leap must come out alike, and release 0.6.0 marks none. */
+    private boolean marksLostEvents(int shard) {
+        ShardFate fate = succession.getReport().getShards(shard);
+        return fate.getLoss() != ShardFate.Loss.NONE
+                && first.getReconfiguration().getJoinedList().stream()
+                        .filter(each -> fate.getNodesList().contains(Configuration.name(each)))
+                        .allMatch(each -> each.getNewestLevel() >= Level.SIX);
+    }
+
     private void leap(ShardCopy copy) {
         var outage = Step.newBuilder()
                 .setNumber(first.getNumber())
@@ -96,8 +108,8 @@ public final class Inheritance {
                 succession.getFormerList(),
                 succession.getSteps(copy.shard) < 0 ? 0 : copy.snapshot,
                 first.getSnapshot());
-        if (succession.getSteps(copy.shard) < 0 && fences.catalog.editions.count() > 0) {
-            copy.table.fences.noteLostEvents(first.getSnapshot() - 1);
+        if (marksLostEvents(copy.shard) && fences.catalog.editions.count() > 0) {
+            copy.table.noteLostEvents();
         }
         copy.step = first.getNumber() - 1;
         copy.take(new KnownStep(outage.build()), fences.catalog, new Applier(null), (batch, exceptions) -> {});

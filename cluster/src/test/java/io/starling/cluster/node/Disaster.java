@@ -200,9 +200,9 @@ final class Disaster {
         return events(gateway, "", cursor -> {});
     }
 
-    /** A reader must hear that the recovery has given shards up, if it has, and then gets the others' events. */
+    /** A reader must hear that the recovery may have lost writes, if so, and then gets the events that are left. */
     Map<String, Integer> eventsLeftBy(RecoverReply recovery, String gateway) {
-        if (recovery.getShardsList().stream().noneMatch(fate -> fate.getLoss() == ShardFate.Loss.ALL)) {
+        if (recovery.getShardsList().stream().allMatch(fate -> fate.getLoss() == ShardFate.Loss.NONE)) {
             return events(gateway);
         }
         return events(gateway, cursorPastLoss(gateway, ""), cursor -> {});

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoverTest {
     @Test
@@ -68,7 +67,7 @@ class RecoverTest {
         assertThat(ofTwo.getNodesList()).hasSize(2);
         assertThat(ofTwo.getShardsList()).isNotEmpty().allMatch(shard -> shard.getCopies() == 2);
         assertThat(cluster.seqs("a").values()).hasSize(CARS).containsOnly(2L);
-        assertThat(cluster.events("a")).isEqualTo(Map.of("ENTER depot", CARS, "LEAVE depot", CARS));
+        assertThat(cluster.eventsLeftBy(done, "a")).isEqualTo(Map.of("ENTER depot", CARS, "LEAVE depot", CARS));
         assertThatThrownBy(() -> cluster.events("a", cursors.get(0), cursor -> {}))
                 .hasMessageContaining("the cursor is of the cluster " + cluster.formerId);
         cluster.drain("a", DrainRequest.newBuilder().setNode("c"));
@@ -414,9 +413,6 @@ class RecoverTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-26: only the plan tells of the events whose writes a recovery has lost",
-            withExceptions = AssertionError.class)
     void aReaderHearsOfTheEventsOfLostWrites() {
         var cluster = new Disaster(1, 3);
         cluster.putFence("a", "depot", 10);
@@ -428,6 +424,11 @@ class RecoverTest {
         cluster.start("c");
         cluster.recover("c");
 
-        assertThatThrownBy(() -> cluster.events("c")).hasMessageContaining("on no member's disk");
+        List<String> cursors = new ArrayList<>();
+        assertThat(cluster.events("c", cluster.cursorPastLoss("c", ""), cursors::add))
+                .isEqualTo(Map.of("ENTER depot", CARS));
+        cluster.move("c", 11);
+        assertThat(cluster.events("c", cursors.get(cursors.size() - 1), cursor -> {}))
+                .isEqualTo(Map.of("LEAVE depot", CARS));
     }
 }

@@ -65,7 +65,8 @@ class RecoveredSpacesTest {
                 .orElseThrow()
                 .getForwarders(0)
                 .getCursor();
-        assertThat(cluster.events("c", cursor, last -> {})).isEqualTo(Map.of("LEAVE depot", Disaster.CARS));
+        assertThat(cluster.events("c", cluster.cursorPastLoss("c", cursor), last -> {}))
+                .isEqualTo(Map.of("LEAVE depot", Disaster.CARS));
     }
 
     private void recoverOnOneNode(boolean restarts) {

@@ -58,7 +58,7 @@ public final class EventServer {
                         long gone = Math.max(reader.thinnedThrough, spaceFloor);
                         found.setKeptAfter(gone).setGoneThrough(gone);
                     }
-                    result.addShards(found);
+                    result.addShards(found.setGivenUp(copy.hasGivenUp(from.getAfter(), found.getKeptAfter())));
                     onPart.run();
                 };
                 long unbrokenAfter = ask.getSeeksOldest()

@@ -72,7 +72,7 @@ public final class TableFences {
         return judge.events.lastSnapshot;
     }
 
-    /** For an empty table in place of a lost one, which may have made events up to this snapshot. They then show as a gap. */
+    /** For a table whose lost steps may have made events up to this snapshot. They then show as a gap. */
     public void noteLostEvents(long through) {
         judge.events.lastSnapshot = through;
     }

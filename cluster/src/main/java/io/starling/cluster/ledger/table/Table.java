@@ -14,6 +14,7 @@ import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -164,6 +165,17 @@ public final class Table implements ShardWatcher.Contents {
                 .setUntil(until)
                 .setDownMicros(markClock.downMicros())
                 .build());
+    }
+
+    /** Follows {@link #noteLoss} if that time may have had events. They then show as a gap. */
+    public void noteLostEvents() {
+        LostTime lost = losses.all.remove(losses.all.size() - 1);
+        losses.all.add(lost.toBuilder().setLastEvent(fences.lastEvent()).build());
+        fences.noteLostEvents(lost.getUntil() - 1);
+    }
+
+    public List<LostTime> lostTimes() {
+        return Collections.unmodifiableList(losses.all);
     }
 
     /** How many objects lose a mark when the table reaches this snapshot. */
