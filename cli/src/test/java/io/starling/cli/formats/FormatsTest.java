@@ -7,6 +7,7 @@ import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVisit;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Backups;
 import io.starling.cli.backup.Restore;
@@ -251,7 +252,7 @@ class FormatsTest {
 
     private static UnaryOperator<StoredObject> asExportedBy(Path release) {
         return BEFORE_0_7.matcher(release.getFileName().toString()).matches()
-                ? FormatsTest::withoutEnds
+                ? FormatsTest::withoutLaterFields
                 : object -> object;
     }
 
@@ -261,9 +262,10 @@ class FormatsTest {
                 asExportedBy(release).apply(object.toBuilder().clearSources().build());
     }
 
-    private static StoredObject withoutEnds(StoredObject object) {
-        return object.toBuilder()
-                .clearEndedMarks()
+    private static StoredObject withoutLaterFields(StoredObject object) {
+        var earlier = object.toBuilder();
+        earlier.getVisitsBuilderList().forEach(StoredVisit.Builder::clearShard);
+        return earlier.clearEndedMarks()
                 .clearEndedFields()
                 .clearLastRemoval()
                 .clearTies()

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.FenceMember;
 import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.Member;
+import io.starling.cluster.ledger.fences.Ordinals;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.wire.Visitor;
@@ -27,7 +28,9 @@ final class VisitorList implements FencePort.Visitors {
     long add(int shard, List<Visitor> visitors) {
         long before = heldBytes;
         for (Visitor visitor : visitors) {
-            var arrival = new Position(visitor.getSnapshot(), shard, visitor.getOrdinal());
+            int ordinal = visitor.getOrdinal();
+            var arrival =
+                    new Position(visitor.getSnapshot(), Ordinals.firstShard(ordinal, shard), Ordinals.place(ordinal));
             entries.add(
                     new Entry(arrival, visitor.getEntered(), visitor.getMember().toByteString()));
             heldBytes += OVERHEAD_BYTES + visitor.getSerializedSize();

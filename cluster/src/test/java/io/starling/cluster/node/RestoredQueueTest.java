@@ -7,12 +7,14 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Space;
+import io.starling.api.v1.StoredVisit;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,10 +24,19 @@ class RestoredQueueTest {
     private final WholeNodes nodes = cluster.nodes;
 
     @Test
-    @ExpectedToFail(
-            value = "members of one snapshot are listed by shard, and in another space their ids have other shards",
-            withExceptions = AssertionError.class)
     void thoseWhoEnteredTogetherKeepTheirOrderInAnotherSpace() {
+        assertOrderIsKept(visit -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "restored-queue: a backup of 0.6.0 does not say in which shard a visit began",
+            withExceptions = AssertionError.class)
+    void theyDoSoFromAnEarlierReleasesBackup() {
+        assertOrderIsKept(StoredVisit.Builder::clearShard);
+    }
+
+    private void assertOrderIsKept(Consumer<StoredVisit.Builder> asSaved) {
         cluster.putFence("a", "depot", 10);
         cluster.move("a", 10);
         Ports home = nodes.ports("a");
@@ -50,6 +61,8 @@ class RestoredQueueTest {
 
         var restores = WriteRequest.newBuilder();
         some.forEach(id -> restores.addWrites(cluster.backupOf("a", id)));
+        restores.getWritesBuilderList()
+                .forEach(write -> asSaved.accept(write.getStoredBuilder().getVisitsBuilder(0)));
         nodes.<WriteReply>ask(reply -> copy.writes().write(restores.build(), reply::done));
 
         List<String> restored = queue(copy);

@@ -6,6 +6,8 @@ import io.starling.model.ObjectState;
 
 /** What fences need to know of a table's objects. */
 public interface Fleet {
+    int shard();
+
     int slots();
 
     /** Fills in the slot's last report or removal, and returns whether that gave a place, expired or not. */

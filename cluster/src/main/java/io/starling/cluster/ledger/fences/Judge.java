@@ -10,6 +10,7 @@ import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
 import io.starling.cluster.ledger.catalog.Lookahead;
+import io.starling.cluster.shards.Shards;
 import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Course;
@@ -414,7 +415,9 @@ final class Judge {
         visits.setArrival(
                 visit,
                 Math.min(stored.getSnapshot(), snapshot),
-                stored.getOrdinal(),
+                exact && stored.hasShard() && Shards.isValid(stored.getShard()) && stored.getShard() != fleet.shard()
+                        ? Ordinals.movedFrom(stored.getShard(), stored.getOrdinal())
+                        : stored.getOrdinal(),
                 stored.getEntered(),
                 flags | flagsOf(edition));
         unarmed = true;

@@ -20,6 +20,11 @@ final class TableFleet implements Fleet {
     }
 
     @Override
+    public int shard() {
+        return table.shard;
+    }
+
+    @Override
     public int slots() {
         return table.slots;
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.fences.FenceImage;
+import io.starling.cluster.ledger.fences.Ordinals;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageForgotten;
@@ -27,6 +28,7 @@ public final class TableImage implements AutoCloseable {
 
     private static final int LABELS_PER_PART = 64;
 
+    private final int shard;
     private final ImageHead head;
     private final Pages pages;
     private final KeptRecords records;
@@ -50,6 +52,7 @@ public final class TableImage implements AutoCloseable {
     }
 
     private TableImage(Table table, Versions ofParts) {
+        shard = table.shard;
         pages = table.pages;
         records = pages.keep(table.slots);
         labels = table.labelSets.all();
@@ -109,6 +112,7 @@ public final class TableImage implements AutoCloseable {
         return stored(slot, snapshot)
                 .map(held -> {
                     StoredObject.Builder all = held.toBuilder();
+                    all.getVisitsBuilderList().forEach(visit -> Ordinals.spellOut(visit, shard));
                     versions.addEndsTo(all, slot);
                     new LabelDraft(labels.get(record(slot).labels()))
                             .addEndsTo(all, record(slot).isRestored());
