@@ -15,4 +15,4 @@ To leave that one out was tried and undone, since restoring an older backup is h
 **Test.** `RestoredSpacesTest`.
 
 **The independent try** found that a repeated restore lifted `maxIds` under a live fleet, and that a failed one left it lifted. That part is undone.
-It also found that only the backup's own cluster tells a space from the next of its name. Both are open, with cases that are expected to fail.
+It also found that only the backup's own cluster tells a space from the next of its name. See [loss-7](bug-loss-7-backups-that-do-not-restore.md) and [wrong-34](bug-wrong-34-restore-into-the-next-space.md).

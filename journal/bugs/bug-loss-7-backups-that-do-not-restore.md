@@ -19,3 +19,16 @@ An invalid object or fence is named, and stops no other. `--check` runs the rule
 **Fix.** Restored limits that the file will replace are lifted first. They keep their time, so a repeat still replaces them. `RestoresTest` shows it.
 
 **Cost.** Such a space has no limits until the restore has run to its end.
+
+## An unchanged `maxIds`, and restores that fail
+
+**Found by** the independent test of the operator's tools, run by a model. A later backup's restore stopped if the ids of both passed the limit. By reading, a restore that failed left its spaces without limits.
+
+**Cause.** The ids that the later backup ends count until they are forgotten, a minute later at best. So to end them first frees nothing. To lift the limit [was undone](bug-loss-6-deleted-spaces-return.md).
+
+**Fix.** A `maxIds` that came from a backup does not hold up restores by a caller who may set limits. It still binds the fleet and a space's own admin.
+So nothing is lifted any more: the file's limits come before its data, and only a lower rate comes last.
+
+**Cost.** The space can be over its limit afterwards, and then takes no new id until `forget`. After a failure, it lacks the file's rate until the repeat. Below level 6 all limits still come last.
+
+**Tests.** `RestoredLimitsTest` and `FullSpaceTest`.

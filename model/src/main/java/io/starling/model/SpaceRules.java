@@ -40,6 +40,7 @@ public final class SpaceRules {
         return space.toBuilder()
                 .clearUse()
                 .clearMade()
+                .clearMadeAgain()
                 .clearSeen()
                 .clearRequestId()
                 .clearLimitsChanged()

@@ -67,8 +67,8 @@ public final class Restore {
                 "Kept the fence %s: the file has another of that name, which may be newer",
                 "Where two clusters have put one fence differently, check it, and put the right one."),
         ENDED_SPACE(
-                "Left out the space %s: it has been deleted and made again since the backup",
-                "To restore into a space that was made again, name it with --space."),
+                "Left out the space %s: the cluster's may be another of that name, as after it was deleted and made again",
+                "To restore into a space that may be another, name it with --space."),
         REVIVED_SPACE(
                 "Made the space %s again: a later backup lacks it, so it may have been deleted",
                 "Where a later backup lacks a space, delete that again unless you want it back."),

@@ -22,18 +22,34 @@ public final class RestoredLimits {
 
     private RestoredLimits() {}
 
-    /** Lifts the limits of an earlier backup that {@link #put} will replace, so that they hold nothing up. They keep their time. */
-    public static void liftOutdated(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
-        for (Decision each : decide(admin, all, backup)) {
-            if (each.choice == Choice.TAKE && each.present.getLimitsRestored()) {
-                admin.spaces()
-                        .put(Space.newBuilder()
-                                .setName(each.present.getName())
-                                .setRestoredFrom(each.present.getLimitsChanged())
-                                .build())
-                        .join();
+    /** Comes before any data, so that a restore which fails leaves no limit looser than both the space's and the file's. */
+    public static void prepare(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
+        if (new Target(admin.status().join()).ordersBackups()) {
+            for (Decision each : decide(admin, all, backup)) {
+                if (each.choice == Choice.TAKE) {
+                    admin.spaces().put(meanwhile(each.present, each.saved)).join();
+                }
             }
         }
+    }
+
+    /** The same for a space that is absent. Below level 6, a repeat would take such limits for the operator's. */
+    public static void make(StarlingClient admin, SavedSpace saved) {
+        Space bare = Space.newBuilder().setName(saved.space.getName()).build();
+        boolean limited = SpaceRules.hasHadLimits(saved.space)
+                && new Target(admin.status().join()).ordersBackups();
+        admin.spaces().put(limited ? meanwhile(bare, saved.space) : bare).join();
+    }
+
+    /** The file's limits with the higher of the rates. They keep the present time, so {@link #put} still replaces them. */
+    private static Space meanwhile(Space present, Space saved) {
+        var limits = SpaceRules.limitsOf(saved).toBuilder()
+                .setRestoredFrom(Math.max(1, present.getLimitsChanged()))
+                .clearWritesPerSecond();
+        if (present.hasWritesPerSecond() && saved.hasWritesPerSecond()) {
+            limits.setWritesPerSecond(Math.max(present.getWritesPerSecond(), saved.getWritesPerSecond()));
+        }
+        return limits.build();
     }
 
     /** Returns the spaces that keep limits which may be outdated. */

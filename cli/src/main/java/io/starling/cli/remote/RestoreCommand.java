@@ -73,7 +73,16 @@ public final class RestoreCommand implements Callable<Integer> {
         if (chosen == null) {
             throw BadInput.of("%s has no space %s, but only %s", file, server.space, String.join(", ", saved.keySet()));
         }
-        return restore(server.space.isEmpty() ? server.in(summary.space()) : server, "Restored: ", chosen, summary);
+        return server.space.isEmpty() ? restoreByName(chosen, summary) : restore(server, "Restored: ", chosen, summary);
+    }
+
+    private int restoreByName(SavedSpace saved, BackupFile.Summary summary) throws IOException, InterruptedException {
+        ServerOptions namesake = server.in(summary.space());
+        List<Restore.LeftOut> ended;
+        try (var client = namesake.connect()) {
+            ended = EndedSpaces.findOne(client, saved);
+        }
+        return ended.isEmpty() ? restore(namesake, "Restored: ", saved, summary) : printLeftOut(ended);
     }
 
     private int restoreCluster(Map<String, SavedSpace> saved, BackupFile.Summary summary)
@@ -92,19 +101,18 @@ public final class RestoreCommand implements Callable<Integer> {
         return exitCode | printLeftOut(ended);
     }
 
-    /** The limits come last, so that they hold nothing up, even in a repeat. */
+    /** Lower rates come last, so that they hold nothing up, even in a repeat. */
     private int restoreAll(Collection<SavedSpace> saved, BackupFile.Summary summary) throws IOException {
         int exitCode = 0;
         try (var admin = server.connect()) {
             Set<String> present = ServerOptions.await(admin.spaces().list()).stream()
                     .map(Space::getName)
                     .collect(Collectors.toSet());
-            RestoredLimits.liftOutdated(admin, saved, summary);
+            RestoredLimits.prepare(admin, saved, summary);
             for (SavedSpace each : saved) {
                 String name = each.space.getName();
                 if (!present.contains(name)) {
-                    ServerOptions.await(
-                            admin.spaces().put(Space.newBuilder().setName(name).build()));
+                    RestoredLimits.make(admin, each);
                 }
                 exitCode |= restore(server.in(name), "Restored " + name + ": ", each, summary);
             }

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
@@ -62,46 +65,99 @@ class RestoredSpacesTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "loss-7: the ids of both backups count towards maxIds",
-            withExceptions = AssertionError.class)
-    void theEarlierBackupsIdsDoNotKeepTheLaterOnesOut() throws Exception {
-        Space limited = RIDES.toBuilder().setMaxIds(1).setRestoredFrom(1000).build();
+    @ParameterizedTest(name = "a file of one space: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRepeatLeavesASpaceAloneThatWasMadeAgainInAnotherCluster(boolean alone) throws Exception {
         try (var first = new FixtureNode(folder.resolve("first"))) {
-            for (String each : List.of("older", "newer")) {
+            makeWith(first, "former");
+            save(first, "backup", alone);
+        }
+        try (var second = new FixtureNode(folder.resolve("second"))) {
+            second.client.spaces().delete("rides").join();
+            makeWith(second, "early");
+            assertThat(restore(second, "backup")).isZero();
+            assertThat(ids(second)).containsExactlyInAnyOrder("early", "former");
+            second.client.spaces().delete("rides").join();
+            makeWith(second, "next");
+
+            assertThat(restore(second, "backup")).isOne();
+            assertThat(ids(second)).containsExactly("next");
+
+            assertThat(restore(second, "backup", "--space", "rides")).isZero();
+            assertThat(restore(second, "backup")).isZero();
+            assertThat(ids(second)).containsExactlyInAnyOrder("former", "next");
+        }
+    }
+
+    @ParameterizedTest(name = "{0} first, files of one space: {2}")
+    @CsvSource({"former,next,false", "next,former,true"})
+    void twoSpacesOfOneNameAreNotMergedThoughTheyBeganWithTheSameBackup(String taken, String other, boolean alone)
+            throws Exception {
+        try (var first = new FixtureNode(folder.resolve("first"))) {
+            save(first, "template");
+            for (String each : List.of("former", "next")) {
                 makeWith(first, each);
-                first.client.spaces().put(limited).join();
-                save(first, each);
+                assertThat(restore(first, "template", "--space", "rides")).isZero();
+                save(first, each, alone);
                 first.client.spaces().delete("rides").join();
             }
         }
         try (var second = new FixtureNode(folder.resolve("second"))) {
-            restore(second, "older");
-            restore(second, "newer");
+            second.client.spaces().put(RIDES).join();
+            assertThat(restore(second, taken)).isZero();
 
-            assertThat(ids(second)).contains("newer");
-            assertThat(second.client.spaces().list().join()).anyMatch(each -> each.getMaxIds() == 1);
+            assertThat(restore(second, other)).isOne();
+            assertThat(ids(second)).containsExactly(taken);
+        }
+    }
+
+    @Test
+    void theWayBackFromAnotherClusterIsOnlyForTheSameSpace() throws Exception {
+        try (var first = new FixtureNode(folder.resolve("first"));
+                var second = new FixtureNode(folder.resolve("second"))) {
+            makeWith(first, "former");
+            save(first, "out");
+            assertThat(restore(second, "out")).isZero();
+            makeWith(second, "same");
+            save(second, "same");
+            second.client.spaces().delete("rides").join();
+            makeWith(second, "next");
+            save(second, "next");
+
+            assertThat(restore(first, "next")).isOne();
+            assertThat(restore(first, "same")).isZero();
+            assertThat(ids(first)).containsExactlyInAnyOrder("former", "same");
+        }
+    }
+
+    @Test
+    void beforeTheUpgradeItsOwnClusterStillTellsTheNextSpace() throws Exception {
+        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
+            makeWith(node, "former");
+            save(node, "backup");
+            assertThat(idsOfNextSpaceAfterRestore(node)).containsExactly("next");
         }
     }
 
     @Test
     @ExpectedToFail(
-            value = "loss-6: another cluster's backup goes into any space of its name",
+            value = "wrong-34: level 5 records neither that a space was made again, nor its backups",
             withExceptions = AssertionError.class)
-    void aRepeatLeavesASpaceAloneThatWasMadeAgainInAnotherCluster() throws Exception {
-        try (var first = new FixtureNode(folder.resolve("first"))) {
+    void beforeTheUpgradeAnotherClusterTellsTheNextSpace() throws Exception {
+        try (var first = new FixtureNode(folder.resolve("first"));
+                var second = FixtureNode.atLevelFive(folder.resolve("second"))) {
             makeWith(first, "former");
             save(first, "backup");
+            restore(second, "backup");
+            assertThat(idsOfNextSpaceAfterRestore(second)).containsExactly("next");
         }
-        try (var second = new FixtureNode(folder.resolve("second"))) {
-            restore(second, "backup");
-            second.client.spaces().delete("rides").join();
-            makeWith(second, "next");
-            restore(second, "backup");
+    }
 
-            assertThat(ids(second)).containsExactly("next");
-        }
+    private List<String> idsOfNextSpaceAfterRestore(FixtureNode node) throws InterruptedException {
+        node.client.spaces().delete("rides").join();
+        makeWith(node, "next");
+        restore(node, "backup");
+        return ids(node);
     }
 
     private static void makeWith(FixtureNode node, String id) {
@@ -121,7 +177,13 @@ class RestoredSpacesTest {
     }
 
     private void save(FixtureNode node, String file) throws IOException, InterruptedException {
-        Backups.save(node.client, folder.resolve(file), progress -> {});
+        save(node, file, false);
+    }
+
+    private void save(FixtureNode node, String file, boolean alone) throws IOException, InterruptedException {
+        try (var rides = alone ? node.connect("rides") : null) {
+            Backups.save(rides == null ? node.client : rides, folder.resolve(file), progress -> {});
+        }
     }
 
     private int restore(FixtureNode node, String file, String... options) {

@@ -34,6 +34,7 @@ public final class Writes {
     private boolean hasQueue;
     private boolean startsWithAdminOp;
     private boolean restricted;
+    private boolean byOperator;
     private Copies copies = Copies.NONE;
     private Stamp stamp = Stamp.NONE;
     private Turn turn = Turn.first();
@@ -194,6 +195,16 @@ public final class Writes {
 
     public Turn turn() {
         return turn;
+    }
+
+    /** Says whether its sender may set the limits of spaces. */
+    public Writes byOperator(boolean may) {
+        byOperator = may;
+        return this;
+    }
+
+    public boolean isByOperator() {
+        return byOperator;
     }
 
     public Writes withCopies(Copies possible) {

@@ -177,7 +177,7 @@ final class ExportParts {
         spaces.forEach((number, each) -> {
             known.putIfAbsent(number, each.getName());
             made.put(number, each.getMade());
-            first.addSpaces(each.toBuilder().clearMade());
+            first.addSpaces(each.toBuilder().clearMade().clearMadeAgain());
         });
         names = known;
         ready.add(first);

@@ -111,6 +111,10 @@ public final class Account {
         return atLimit("writesPerSecond", space.getWritesPerSecond(), "Send fewer");
     }
 
+    public boolean hasRestoredLimits() {
+        return space.getLimitsRestored();
+    }
+
     public boolean hasMaxIds() {
         return space.hasMaxIds();
     }

@@ -137,7 +137,7 @@ final class Entrance implements Piece.Listener {
                 && admission.hasRoom(arrival.kind() == Arrival.Kind.LIVE)) {
             letIn(
                     request,
-                    new Request(account, arrival, request.turn(), sentNanos, now, newReply(request), reply),
+                    new Request(account, arrival, request, sentNanos, now, newReply(request), reply),
                     triedNanos);
             if (request.admitted() < count) {
                 onRefused(account, request, arrival, triedNanos);

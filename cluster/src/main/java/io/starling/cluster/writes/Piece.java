@@ -63,7 +63,7 @@ final class Piece {
     Piece(Request request, SortedRows rows, Listener listener) {
         this.request = request;
         this.rows = rows;
-        rows.chargeTo(request.account);
+        rows.chargeTo(request.account, request.byOperator);
         this.listener = listener;
         outcomes = request.outcomes;
         weight = rows.bytes() + WEIGHT_PER_REPORT * (rows.count() + rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1));

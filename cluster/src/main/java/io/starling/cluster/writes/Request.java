@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Turn;
+import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
 import io.starling.model.Invariant;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ final class Request {
     final Account account;
     final Arrival arrival;
     final Turn turn;
+    final boolean byOperator;
     final long admittedNanos;
 
     /** When it left its sender, if its stamp tells, and else when it was let in. */
@@ -35,14 +37,15 @@ final class Request {
     Request(
             Account account,
             Arrival arrival,
-            Turn turn,
+            Writes writes,
             long sentNanos,
             long nowNanos,
             EncodedReply outcomes,
             Consumer<ByteString> reply) {
         this.account = account;
         this.arrival = arrival;
-        this.turn = turn;
+        turn = writes.turn();
+        byOperator = writes.isByOperator();
         this.sentNanos = sentNanos;
         this.admittedNanos = nowNanos;
         this.outcomes = outcomes;

@@ -49,6 +49,7 @@ final class SortedRows {
     /** Its space, if that has {@code maxIds}. */
     private @Nullable Account limited;
 
+    private boolean restoresPass;
     private boolean placeless;
     private long forgettingShards;
     private int dearRows;
@@ -142,7 +143,9 @@ final class SortedRows {
         return sheet;
     }
 
-    void chargeTo(Account account) {
+    /** A limit from one backup keeps no other out, since the ids that the later one ends count until they are forgotten. */
+    void chargeTo(Account account, boolean byOperator) {
+        restoresPass = byOperator && account.hasRestoredLimits();
         limited = account.hasMaxIds() ? account : null;
     }
 
@@ -161,7 +164,8 @@ final class SortedRows {
             int shard = shards[place];
             if (shard == INVALID
                     || batch.has(Columns.HANDLE, first + place)
-                    || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE) {
+                    || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE
+                    || (restoresPass && sheet.get(Columns.KIND, place) == Write.Op.RESTORE_VALUE)) {
                 continue;
             }
             // One that follows another report of its object adds the id only if that one is invalid, and then takes its

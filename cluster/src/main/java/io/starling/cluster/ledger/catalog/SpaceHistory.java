@@ -42,6 +42,13 @@ final class SpaceHistory {
         return judge(call, snapshot, () -> effect.get().toBuilder()).build();
     }
 
+    /** Whether a call from level 6 on may have put or deleted a space of this name. */
+    boolean mayHaveHad(String name) {
+        return calls.size() == MOST_CALLS
+                || calls.stream()
+                        .anyMatch(call -> call.getApplied() && call.getName().equals(name));
+    }
+
     private Call callOf(Space put) {
         return new Call(
                 put.getName(),

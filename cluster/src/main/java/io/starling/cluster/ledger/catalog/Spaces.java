@@ -112,6 +112,10 @@ public final class Spaces {
                 known == null ? Space.newBuilder().setName(space.getName()).build() : known.getSpace();
         Space.Builder after = SpaceRules.limitsOf(space).toBuilder().setMade(made);
         // Only rows from level 6 have seen anything.
+        after.setMadeAgain(
+                isNew
+                        ? space.getSeen() != 0 && !deletions.isEmpty() && history.mayHaveHad(space.getName())
+                        : before.getMadeAgain());
         if (space.getSeen() != 0 && space.getRestoredFrom() != 0) {
             after.setLimitsChanged(space.getRestoredFrom()).setLimitsRestored(true);
         } else if (space.getSeen() != 0 && (SpaceRules.hasHadLimits(before) || SpaceRules.hasHadLimits(space))) {

@@ -132,7 +132,7 @@ final class WriteCall extends RepliedCall<Writes> {
             fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
-            writes.write(request.withCopies(copies), arrival(), reply);
+            writes.write(request.withCopies(copies).byOperator(roles.contains(Role.OPERATOR)), arrival(), reply);
         }
     }
 
