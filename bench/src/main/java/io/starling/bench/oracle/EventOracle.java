@@ -148,7 +148,7 @@ public final class EventOracle {
                 boolean certain = fate != Fates.UNKNOWN;
                 long expires = snapshot + ttlMicros;
                 Step.Expiry expiry = certain ? uptime.expiry(snapshot, expires) : Step.Expiry.notBefore(expires);
-                steps.add(new Step<>(fix, report, snapshot, certain, expiry));
+                steps.add(new Step<>(fix, report, snapshot, certain ? snapshot : Step.ANY_TIME, certain, expiry));
             }
         }
         return steps;

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one stream of standing queries as its subscriber would, and passes on each claim that it makes. */
 final class Stream {
+    /** A gateway with no news repeats its progress no sooner than this. */
+    private static final long LEAST_HEARTBEAT_MICROS = 50_000;
+
     interface Claims {
         /** The query has a whole result. The news are the members that this frame told of. */
         void onResult(Event event, Standing standing, long snapshot, List<Member> news);
@@ -37,7 +40,8 @@ final class Stream {
          * The stream has told of its progress.
          *
          * @param pingMicros when the ping that it answers was sent, or -1
-         * @param madeAfterMicros when the newest ping or watch was sent that the stream has answered so far
+         * @param madeAfterMicros when the newest ping or watch was sent that the stream has answered so far, plus the least
+         *     time that its heartbeats since then have taken
          */
         default void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {}
 
@@ -73,6 +77,8 @@ final class Stream {
     private final Map<Long, Long> pingMicros = new HashMap<>();
     private long progressed;
     private long madeAfterMicros;
+    private Progress lastProgress = Progress.getDefaultInstance();
+    private long lastProgressMicros;
 
     Stream(Claims claims) {
         this.claims = claims;
@@ -97,8 +103,18 @@ final class Stream {
         frame.getReceiptsList().forEach(receipt -> onReceipt(event, receipt));
         frame.getResultsList().forEach(result -> onResult(event, result, frame.getSnapshot()));
         if (frame.hasProgress()) {
+            countHeartbeat(event, frame);
             onProgress(event, frame.getProgress());
         }
+    }
+
+    /** A cut-off gateway may answer nothing more, and a frame's arrival does not date it, since it may have sat in a backlog. */
+    private void countHeartbeat(Event event, WatchFrame frame) {
+        if (frame.getProgress().equals(lastProgress) && frame.getResultsCount() + frame.getReceiptsCount() == 0) {
+            madeAfterMicros += Math.min(LEAST_HEARTBEAT_MICROS, event.got() - lastProgressMicros);
+        }
+        lastProgress = frame.getProgress();
+        lastProgressMicros = event.got();
     }
 
     private static void drop(Standing standing, String name) {

@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 
 /** Every state that reports and removals gave one object, or may have. A fence also sees those that no snapshot shows. */
 final class Trail {
-    private record Change(State state, long snapshot, boolean certain) {}
+    private record Change(State state, long snapshot, long until, boolean certain) {}
 
     private final List<Change> changes = new ArrayList<>();
 
@@ -22,11 +22,11 @@ final class Trail {
                 || !after.tags().equals(before.tags())
                 || !after.at(snapshot).marks().equals(before.at(snapshot).marks())
                 || !after.fields().values().equals(before.fields().values());
-        changes.add(new Change(after, snapshot, noticed));
+        changes.add(new Change(after, snapshot, snapshot, noticed));
     }
 
     void addDoubt(State state, long notBefore) {
-        changes.add(new Change(state, notBefore, false));
+        changes.add(new Change(state, notBefore, Step.ANY_TIME, false));
     }
 
     List<Step<State>> steps(Life life, ClusterClock clock, long through) {
@@ -49,7 +49,12 @@ final class Trail {
             // Below level 6, a fix that is older than a downtime keeps the credit that its object had.
             creditedFrom = state.dated() && !sent.hasFixTime() ? state.reported() : creditedFrom;
             steps.add(new Step<>(
-                    state, report, change.snapshot, change.certain, expiry(state, sent, clock, creditedFrom)));
+                    state,
+                    report,
+                    change.snapshot,
+                    change.until,
+                    change.certain,
+                    expiry(state, sent, clock, creditedFrom)));
         }
         return steps;
     }

@@ -7,9 +7,13 @@ import java.util.OptionalLong;
  *
  * @param report the object's newest report or removal after it
  * @param snapshot the one that applied it; if it is not {@code certain}, the first that may have
+ * @param until the last snapshot that may have applied it
  * @param <S> as in {@link Edition}
  */
-public record Step<S>(S state, Report report, long snapshot, boolean certain, Expiry expiry) {
+public record Step<S>(S state, Report report, long snapshot, long until, boolean certain, Expiry expiry) {
+    /** The {@code until} of a write that may have applied at any later snapshot. */
+    public static final long ANY_TIME = Long.MAX_VALUE - 1;
+
     /** What an event tells of a report. */
     public record Report(long epoch, long seq, boolean removal, int lonE7, int latE7, OptionalLong fixTime) {}
 

@@ -129,7 +129,7 @@ public final class Visits<S> {
             open.add(new Point(point.steps + 1, point.last, point.editions, point.events, point.snapshot));
         }
         long from = Math.max(point.snapshot, step.snapshot());
-        long to = step.certain() ? step.snapshot() : Long.MAX_VALUE - 1;
+        long to = step.until();
         if (point.editions < editions.size()) {
             to = Math.min(to, editions.get(point.editions).snapshot() - 1);
         }

@@ -133,6 +133,15 @@ final class FenceCases {
                             .superseded(late, 0, 3, 3 * SECOND);
                     return read(s, enter(1, 1), leaveInPlace(3, 4, FENCE));
                 }),
+                wrong("a late write that changes nothing explains a leave at a later snapshot", (s, bad) -> {
+                    FenceOp.Builder allEdge = put("f");
+                    allEdge.getPutBuilder().getCircleBuilder().setMeters(0.0005);
+                    s.fence(allEdge, 30)
+                            .write(update(1, IN), APPLIED, SECOND)
+                            .write(update(3, IN).clearTags(), APPLIED, 2 * SECOND)
+                            .superseded(update(2, OUT), 0, 3, 3 * SECOND);
+                    return read(s, enter(1, 1), leaveInPlace(3, bad ? 4 : 3, MOVED));
+                }),
                 new Case(
                         "an event comes after its progress",
                         Violation.EVENTS_OUT_OF_ORDER,

@@ -529,6 +529,14 @@ class VerdictTest {
                                 .watch(all(), true)
                                 .sleep(600)
                                 .progress(20, 0)),
+                new Case("a cut-off gateway goes on calling an old pong fresh", MINORITY_ANSWERED, (s, bad) -> {
+                    s.watch(all(), true)
+                            .result(20, A, B)
+                            .ping(1)
+                            .progress(20, 1)
+                            .cutOff(5000);
+                    return repeatProgress(s, bad ? 30 : 8, 75);
+                }),
                 new Case(
                         "a cut-off gateway answers",
                         MINORITY_ANSWERED,
@@ -569,6 +577,20 @@ class VerdictTest {
 
         assertThat(script.cutOff(5000).sleep(2000).progress(20, 1).verdict().violations())
                 .isEmpty();
+    }
+
+    @Test
+    void heartbeatsThatAreReadSlowlyAreNoAnswersOfAMinority() {
+        Script script = twoObjects().watch(all(), true).result(20, A, B).ping(1).cutOff(5000);
+
+        assertThat(repeatProgress(script, 9, 500).verdict().violations()).isEmpty();
+    }
+
+    private static Script repeatProgress(Script script, int times, long gapMillis) {
+        for (int i = 0; i < times; i++) {
+            script.sleep(gapMillis).progress(20, 1);
+        }
+        return script;
     }
 
     @Test
