@@ -1,5 +1,6 @@
 package io.starling.cluster.simulation;
 
+import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
@@ -77,10 +78,7 @@ final class Earshot {
     }
 
     private void look() {
-        cluster.status().getNodesList().stream()
-                .filter(node ->
-                        node.getDrained() && !node.getStopping() && cluster.acceptedDrains.contains(node.getName()))
-                .forEach(node -> drained.add(node.getName()));
+        cluster.status().getNodesList().forEach(this::followDrain);
         List<Gateway> heard = cluster.gateways().stream()
                 .filter(gateway -> reachesMost(gateway.machine.name(), world.network()::carries))
                 .toList();
@@ -103,6 +101,14 @@ final class Earshot {
                 .forEach(place -> informedNanos.put(place, world.nanos()));
         runDue();
         world.after(LOOK_NANOS, this::look);
+    }
+
+    private void followDrain(NodeStatus node) {
+        if (!node.getDraining()) {
+            drained.remove(node.getName());
+        } else if (node.getDrained() && !node.getStopping() && cluster.acceptedDrains.contains(node.getName())) {
+            drained.add(node.getName());
+        }
     }
 
     private <T> void keepOnly(Map<T, Long> sinceNanos, List<T> present) {

@@ -1,0 +1,49 @@
+package io.starling.cluster.simulation;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EarshotTest {
+    private static final List<String> DRAINED = List.of("n3", "n4");
+
+    private final World world = new World(1);
+    private final Cluster cluster = new Cluster(world, 5);
+    private final Earshot earshot = new Earshot(cluster);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteBesideDrainedNodesCountsOnlyOnceTheirDrainsAreUndone(boolean undone) {
+        for (String node : DRAINED) {
+            drainUntil(DrainRequest.newBuilder().setNode(node), NodeStatus::getDrained);
+        }
+        for (String node : undone ? DRAINED : List.<String>of()) {
+            drainUntil(DrainRequest.newBuilder().setNode(node).setUndo(true), status -> !status.getDraining());
+        }
+        cluster.cutOff(List.of("n1", "n2"));
+        var counts = new AtomicBoolean();
+
+        earshot.whenDue(Objects.requireNonNull(cluster.gatewayAt("n0")), nanos -> counts.set(true));
+        world.runFor(2 * History.FRESH_NANOS);
+
+        assertThat(counts.get()).isEqualTo(undone);
+    }
+
+    private void drainUntil(DrainRequest.Builder request, Predicate<NodeStatus> goal) {
+        do {
+            assertThat(world.nanos()).as("%s", cluster.status()).isLessThan(millis(60_000));
+            cluster.drain(request);
+            world.runFor(millis(200));
+        } while (cluster.status().getNodesList().stream()
+                .noneMatch(goal.and(node -> node.getName().equals(request.getNode()))));
+    }
+}
