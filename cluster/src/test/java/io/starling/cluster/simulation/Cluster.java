@@ -425,14 +425,6 @@ final class Cluster {
         return machinesOf(inService()) == 2 && machinesOf(others) == 1;
     }
 
-    boolean keepsAllOnTwoMachinesWithout(String name) {
-        return status.getShardsList().stream()
-                .map(shard -> shard.getReplicasList().stream()
-                        .filter(node -> !node.equals(name))
-                        .toList())
-                .allMatch(keepers -> machinesOf(keepers) >= 2);
-    }
-
     /** All but the nodes that are draining, which will keep neither copies nor votes. */
     private List<String> inService() {
         return status.getNodesList().stream()

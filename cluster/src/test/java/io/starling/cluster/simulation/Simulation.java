@@ -68,6 +68,7 @@ final class Simulation {
     private final List<String> log = new ArrayList<>();
     private final Moments moments;
     private final Digests digests = new Digests();
+    private final Keepers keepers = new Keepers();
     private final List<SpreadCheck> spreadChecks = new ArrayList<>();
     private final @Nullable LibraryRider libraryRider;
     private final @Nullable FenceUsers fences;
@@ -174,6 +175,7 @@ final class Simulation {
         history.steps.observe(message);
         tenants.forEach(tenant -> tenant.history.steps.observe(message));
         digests.observe(message);
+        keepers.observe(message.getView(), world.nanos());
     }
 
     /** Returns the number of writes. */
@@ -379,11 +381,13 @@ final class Simulation {
         await(() -> {}, drill::ready, drill::toString);
         boolean writesWait = cluster.isAloneOnOneOfTwoMachines(victim);
         faults.lose(victim);
+        writers.lostNode = victim;
         if (writesWait) {
             retireOnceRemoved(victim);
             drill.excuseSoFar();
         }
         drill.watch(millis(1_500), millis(cluster.names().size() == 3 ? 3_000 : 1_000));
+        writers.lostNode = null;
         note("mend");
         awaitWhole();
     }
@@ -391,11 +395,15 @@ final class Simulation {
     /** No write may be acknowledged on one machine until the other's last node is retired. */
     private void retireOnceRemoved(String victim) {
         long lostNanos = world.nanos();
+        writers.onAcknowledged = bornNanos -> {
+            if (bornNanos > lostNanos) {
+                keepers.requireTwoMachines(bornNanos, victim, cluster::machineOf);
+            }
+        };
         boolean removed = moments.awaitRemoval(victim, REMOVAL_NANOS);
         world.runFor(millis(1_000));
-        if (writers.hasAcknowledgedSince(lostNanos) && !hasCopiesOnTwoMachinesWithout(victim)) {
-            throw new Violation(Promise.DURABLE, "one machine acknowledged a write before the retirement of " + victim);
-        } else if (!removed) {
+        writers.onAcknowledged = bornNanos -> {};
+        if (!removed) {
             throw new Violation(Promise.PROGRESS, victim + " was not removed in time");
         }
         String other = cluster.names().stream()
@@ -404,12 +412,6 @@ final class Simulation {
                 .orElseThrow();
         note("retire " + victim);
         cluster.drainAt(other, DrainRequest.newBuilder().setNode(victim).build());
-    }
-
-    /** A draining node's copies commit until its drain has replaced them. */
-    private boolean hasCopiesOnTwoMachinesWithout(String victim) {
-        await(cluster::askStatus, () -> cluster.status().getShardsCount() > 0, () -> "no node gives a status");
-        return cluster.keepsAllOnTwoMachinesWithout(victim);
     }
 
     private void overload() {

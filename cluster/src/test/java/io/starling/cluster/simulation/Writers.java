@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +139,16 @@ final class Writers {
     Earshot earshot;
 
     Habit habit = Habit.FAILS_OVER;
+
+    /**
+     * While the recovery from its loss is timed, first tries still go to it, but no retry does, and nobody gives up. Either would
+     * leave a write missing, so that results must be stale.
+     */
+    @Nullable
+    String lostNode;
+
+    /** Hears of each write's first acknowledgement, with the time at which that write was made. */
+    LongConsumer onAcknowledged = bornNanos -> {};
 
     private final List<Errand> shelved = new ArrayList<>();
     private @Nullable String onlyNode;
@@ -267,20 +278,25 @@ final class Writers {
             queue.clear();
             return;
         }
-        nextGateway().map(cluster::behind).ifPresent(gateway -> {
+        nextGateway().map(cluster::behind).map(this::failOver).ifPresent(gateway -> {
             new Attempt(List.copyOf(queue)).sendTo(gateway);
             queue.clear();
         });
     }
 
+    private Gateway failOver(Gateway chosen) {
+        if (!chosen.machine.name().equals(lostNode) || queue.stream().allMatch(errand -> errand.attempts == 0)) {
+            return chosen;
+        }
+        return cluster.servingGateways().stream()
+                .filter(other -> !other.equals(chosen))
+                .findFirst()
+                .orElse(chosen);
+    }
+
     /** Whether every write has its outcome, and every gateway that still runs has replied. */
     boolean done() {
         return open == 0 && libraryCalls == 0 && awaited.stream().noneMatch(Gateway::alive);
-    }
-
-    /** Whether a write that was made after this time has been acknowledged. */
-    boolean hasAcknowledgedSince(long nanos) {
-        return errands.stream().anyMatch(errand -> errand.bornNanos > nanos && errand.snapshot != 0);
     }
 
     /** Hands the outcomes to the history, and returns how many writes applied. */
@@ -514,7 +530,11 @@ final class Writers {
             if (!errand.appliedByKnownAttempt) {
                 errand.arrivals.remove(Long.valueOf(arrivedNanos));
             }
-            if (--errand.unrefusedAttempts == 0 && !errand.queued && givesUp && random.nextBoolean()) {
+            if (--errand.unrefusedAttempts == 0
+                    && !errand.queued
+                    && givesUp
+                    && lostNode == null
+                    && random.nextBoolean()) {
                 close(errand);
             }
             requeue(errand);
@@ -562,6 +582,9 @@ final class Writers {
                 }
                 errand.arrivals.removeIf(arrival -> arrival != arrivedNanos);
                 errand.appliedByKnownAttempt = true;
+            }
+            if (errand.snapshot == 0) {
+                onAcknowledged.accept(errand.bornNanos);
             }
             errand.outcome = meaning;
             errand.snapshot = snapshot;
