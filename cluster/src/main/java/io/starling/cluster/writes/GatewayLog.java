@@ -278,19 +278,19 @@ final class GatewayLog {
         }
     }
 
-    /** Gives up on the requests that are at least this old, and on the batches that depend on them. */
+    /** Gives up on the requests that are at least this old, and on all uncommitted batches if that ends the log. */
     private void fail(long ageNanos, String why) {
         long now = env.nanos();
         common.refuse(ageNanos, why);
-        boolean givenUp = false;
+        boolean givenUp = unanswered.stream()
+                .anyMatch(batch -> now - batch.admittedNanos() >= ageNanos && uncommitted.contains(batch));
+        if (givenUp) {
+            end(); // Nobody would send it again, and no later batch can be committed without it.
+        }
         for (Iterator<OpenBatch> all = unanswered.iterator(); all.hasNext(); ) {
             OpenBatch batch = all.next();
-            if (givenUp || now - batch.admittedNanos() >= ageNanos) {
+            if ((givenUp && batch.isVoid) || now - batch.admittedNanos() >= ageNanos) {
                 all.remove();
-                if (uncommitted.contains(batch)) {
-                    givenUp = true;
-                    end(); // Nobody would send it again, and no later batch can be committed without it.
-                }
                 // Its log has committed it or has ended, so no beat will get it more time.
                 long until = Snapshots.lastForBatch(times.newest());
                 batch.pieces.forEach(piece -> piece.giveUp(why, until));
