@@ -461,6 +461,10 @@ final class Writers {
 
         private void requeue(Errand errand) {
             if (errand.lacksKey()) {
+                if (errand.open && lostNode != null) {
+                    phones.get(errand.write.getId()).openMarks++;
+                    begin(errand.write); // To the oracle, its retry is a write of its own.
+                }
                 close(errand);
             } else if (errand.open && !errand.queued) {
                 errand.queued = true;
