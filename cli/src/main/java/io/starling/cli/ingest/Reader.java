@@ -238,6 +238,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         due = new Polled();
         underWay.disown(gone);
         own.removeAll(gone);
+        gone.forEach(given::remove);
         order.drop(gone);
         partitions.forget(gone);
     }

@@ -12,15 +12,20 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -31,6 +36,7 @@ class ReaderTest {
     private static final TopicPartition GIVEN_UP = new TopicPartition("fixes", 1);
     private static final Destination HERE = new Destination("cluster", "default", 0);
 
+    private Set<TopicPartition> existing = Set.of(KEPT, GIVEN_UP);
     private final Lag lag = new Lag();
     private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
     private final Bookmarks bookmarks = new Bookmarks(null, null, null) {
@@ -61,6 +67,29 @@ class ReaderTest {
     }
 
     @Test
+    void revokedPartitionsLeaveTheirShareOfTheRoomToTheOthers() throws Exception {
+        List<TopicPartition> all = IntStream.range(0, 64)
+                .mapToObj(each -> new TopicPartition("fixes", each))
+                .toList();
+        existing = Set.copyOf(all);
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var reader = readerOf(consumer);
+        reader.subscribe(List.of("fixes"), patience -> true);
+        consumer.rebalance(all);
+        reader.poll(Duration.ZERO);
+        reader.onPartitionsRevoked(all.subList(2, all.size()));
+        consumer.addRecord(record(0, 0, (int) TimeOrder.MOST_BYTES));
+        assertThat(reader.poll(Duration.ZERO).records()).isEmpty();
+
+        for (int offset = 0; offset < 4; offset++) {
+            consumer.addRecord(record(1, offset, 1 << 20));
+        }
+        reader.poll(Duration.ZERO);
+
+        assertThat(consumer.position(all.get(1))).isEqualTo(4);
+    }
+
+    @Test
     void aConsumerThatCannotReachItsCoordinatorIsLeftWithoutAnError() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none") {
             @Override
@@ -85,6 +114,21 @@ class ReaderTest {
         }
     }
 
+    private static ConsumerRecord<byte[], byte[]> record(int partition, long offset, int bytes) {
+        return new ConsumerRecord<>(
+                "fixes",
+                partition,
+                offset,
+                0,
+                TimestampType.CREATE_TIME,
+                0,
+                bytes,
+                null,
+                new byte[1],
+                new RecordHeaders(),
+                Optional.empty());
+    }
+
     private Reader readerOf(MockConsumer<byte[], byte[]> consumer) throws IOException {
         return new Reader(
                 consumer,
@@ -103,7 +147,7 @@ class ReaderTest {
 
         @Override
         Layout layout() {
-            return new Layout(Map.of("fixes", "topic-id:1"), Set.of(KEPT, GIVEN_UP));
+            return new Layout(Map.of("fixes", "topic-id:1"), existing);
         }
 
         @Override
