@@ -37,6 +37,10 @@ public final class EventStream implements AutoCloseable {
     private static final int FRAMES_AHEAD = 4;
     private static final long PATIENCE_NANOS = 1_000 * Loop.MILLI;
     private static final int MOST_DOUBLINGS = 3;
+    private static final String SINCE = "since-";
+
+    /** A balancer may lead to the same node several times. */
+    private static final int MOST_OLD_NODES = 8;
 
     /** The pace of the cluster's time while it catches up with the voters' clocks. */
     private static final double FASTEST_CLOCK = 1.05;
@@ -45,11 +49,13 @@ public final class EventStream implements AutoCloseable {
     private final Calls calls;
     private final String channel;
     private final long openedNanos;
+    private final boolean isFromNow;
     private final Set<Gateway> tried = new HashSet<>();
     private volatile Attempt attempt;
     private volatile boolean closed;
     private String cursor;
     private int failures;
+    private int oldNodes;
     private @Nullable StarlingException failure;
 
     EventStream(Loop loop, Calls calls, String channel, String after) {
@@ -57,6 +63,7 @@ public final class EventStream implements AutoCloseable {
         this.calls = calls;
         this.channel = channel;
         cursor = after;
+        isFromNow = after.equals(NOW);
         openedNanos = loop.now();
         attempt = new Attempt();
     }
@@ -75,7 +82,7 @@ public final class EventStream implements AutoCloseable {
             long patienceNanos = PATIENCE_NANOS << Math.min(failures, MOST_DOUBLINGS);
             Object news = attempt.await(Math.min(untilNanos - loop.now(), patienceNanos - attempt.stillNanos));
             if (news instanceof Since since) {
-                cursor = "since-" + since.time;
+                cursor = SINCE + since.time;
                 attempt.cancel();
                 tried.clear();
                 attempt = new Attempt();
@@ -90,6 +97,11 @@ public final class EventStream implements AutoCloseable {
             } else if (news instanceof StarlingException lasting) {
                 failure = lasting;
                 throw lasting;
+            } else if (news instanceof OldNode && ++oldNodes > MOST_OLD_NODES) {
+                failure = new StarlingException(
+                        Status.Code.FAILED_PRECONDITION,
+                        "Nodes of 0.6.0 cannot begin events at the time of the call. Upgrade all nodes before the clients");
+                throw failure;
             } else if (!closed && (news != null || attempt.stillNanos >= patienceNanos)) {
                 attempt.cancel();
                 TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
@@ -113,6 +125,9 @@ public final class EventStream implements AutoCloseable {
 
     /** The cluster's time at the call, or a little earlier. To a gateway, "now" is only when the request arrives. */
     private record Since(long time) {}
+
+    /** The gateway took that time for a broken cursor. */
+    private record OldNode() {}
 
     /** One call to one gateway. */
     private final class Attempt extends ClientCall.Listener<EventsFrame> {
@@ -190,10 +205,13 @@ public final class EventStream implements AutoCloseable {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
-            news.add(
-                    status.isOk() || Calls.isWorthRetrying(status)
-                            ? status
-                            : new Failure(address, status).asException());
+            if (status.isOk() || Calls.isWorthRetrying(status)) {
+                news.add(status);
+            } else if (after.startsWith(SINCE) && isFromNow && status.getCode() == Status.Code.INVALID_ARGUMENT) {
+                news.add(new OldNode());
+            } else {
+                news.add(new Failure(address, status).asException());
+            }
         }
 
         void cancel() {

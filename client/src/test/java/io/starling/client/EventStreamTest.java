@@ -2,6 +2,7 @@ package io.starling.client;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -15,6 +16,7 @@ import io.starling.api.v1.EventsFrame;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class EventStreamTest extends TwoGateways {
@@ -40,6 +42,39 @@ class EventStreamTest extends TwoGateways {
         }
 
         assertThat(asked.get(2)).isEqualTo("since-4265");
+    }
+
+    @Test
+    void aReaderFromNowGoesPastANodeThatCannotBeginAtATime() throws Exception {
+        assertThat(firstFrameAfterRefusals(2).getCursor()).isEqualTo("after since-5000");
+    }
+
+    @Test
+    void itNamesTheCauseIfNoNodeCan() {
+        assertThatThrownBy(() -> firstFrameAfterRefusals(Integer.MAX_VALUE)).hasMessageContaining("Upgrade");
+    }
+
+    private EventsFrame firstFrameAfterRefusals(int refusals) throws InterruptedException {
+        var left = new AtomicInteger(refusals);
+        both.forEach(gateway -> gateway.onEvents = (request, frames) -> {
+            var frame = EventsFrame.newBuilder().setCursor("after " + request.getAfter());
+            if (request.getAfter().equals(EventStream.NOW)) {
+                frames.onNext(frame.setTime(5000).build());
+            } else if (left.getAndDecrement() > 0) {
+                frames.onError(Status.INVALID_ARGUMENT
+                        .withDescription("'since-5000' is no cursor")
+                        .asException());
+            } else {
+                frames.onNext(frame.build());
+            }
+        });
+        try (EventStream events = connect(options(first, second)).fences().events("tolls", EventStream.NOW)) {
+            EventsFrame frame;
+            while ((frame = events.next(Duration.ZERO)) == null) {
+                time.settle();
+            }
+            return frame;
+        }
     }
 
     @Test
