@@ -64,7 +64,24 @@ class BalancedWritesTest extends TwoGateways {
         time.advance(4000);
 
         assertThat(first.lastWords.keySet()).filteredOn(early::contains).containsExactlyElementsOf(carriers);
-        assertThat(first.openStreamsFor).hasSameSizeAs(early);
+        assertThat(first.openStreamsFor).hasSize(early.size() + 3); // Three have just been replaced.
+    }
+
+    @Test
+    void aWaitIsAlsoWithdrawnOnTheConnectionsThatHaveJustBeenReplaced() {
+        timeInRefusals = 1;
+        var result = report();
+        time.advance(1000);
+        var told = Set.copyOf(first.lastWords.keySet());
+        time.advance(200);
+
+        cutOffCarriers = 0;
+        time.await(result);
+        time.advance(50);
+        assertThat(first.lastWords.keySet()).containsAll(told);
+        assertThat(first.lastWords.values()).allMatch(word -> word.getHoldingMs() == 0);
+        time.advance(60_000);
+        assertThat(first.openStreamsFor).hasSize(1);
     }
 
     @Test

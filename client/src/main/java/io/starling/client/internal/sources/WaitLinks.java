@@ -5,6 +5,7 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.internal.gateways.Directory;
 import io.starling.client.internal.transport.Loop;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -26,6 +27,10 @@ public final class WaitLinks extends WordLinks {
     private static final int RENEWED_LINKS = 3;
 
     private final Supplier<WriteRequest> word;
+
+    /** Those that have made way. They stay open while their nodes keep their last word, only to withdraw that. */
+    private final List<WordLink> replaced = new ArrayList<>();
+
     private long beganNanos;
     private long renewedNanos;
     private long spreadNanos;
@@ -55,7 +60,21 @@ public final class WaitLinks extends WordLinks {
                 link.speak();
             }
         }
+        if (waiting && !waits) {
+            replaced.stream().filter(WordLink::keepsToCluster).forEach(WordLink::speak);
+        }
         waiting = waits;
+    }
+
+    @Override
+    public void close() {
+        endReplaced();
+        super.close();
+    }
+
+    private void endReplaced() {
+        replaced.forEach(link -> link.end(Status.OK));
+        replaced.clear();
     }
 
     /** The oldest links make way now and then, since the balancer may have had few nodes to choose from at their time. */
@@ -66,11 +85,13 @@ public final class WaitLinks extends WordLinks {
         int mostLinks = wanted.size() + MOST_FURTHER_LINKS;
         if (!waiting || now - renewedNanos >= KEPT_NANOS) {
             renewedNanos = now;
+            endReplaced();
             for (WordLink link : List.copyOf(links)) {
                 if (links.size() > mostLinks - RENEWED_LINKS
                         && balancers.contains(link.gateway)
                         && linksTo(link.gateway) > 1) {
-                    link.end(Status.OK);
+                    links.remove(link);
+                    replaced.add(link);
                 }
             }
         }

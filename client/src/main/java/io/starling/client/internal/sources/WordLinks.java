@@ -78,7 +78,7 @@ public abstract class WordLinks {
         }
     }
 
-    public final void close() {
+    public void close() {
         List.copyOf(links).forEach(link -> link.end(Status.CANCELLED));
     }
 
