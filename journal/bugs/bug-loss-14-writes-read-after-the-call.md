@@ -9,6 +9,6 @@
 **Fix.** TypeScript encodes writes and fences at the call. Python copies the arguments in a plain function around each coroutine: a copy inside one comes too late for `create_task` and `gather`. Watches keep a copy of their query.
 Java's calls take immutable messages, and already copied their lists and buffers.
 
-**Cost.** A copy of each write that waits. On Python 3.11, `inspect` does not take the wrapped calls for coroutine functions.
+**Cost.** A copy of each write that waits. On Python 3.11 the wrapper caused [another loss](bug-loss-27-python-calls-look-plain.md), which is fixed.
 
 **Tests.** "A write is sent as it was at the call", in `test_failures.py` and `failures.test.js`.

@@ -1,6 +1,9 @@
 """Writes that wait in the client, against a mock node that has no room for one object and never answers for another."""
 import asyncio
+import functools
+import inspect
 import json
+import math
 import time
 import unittest
 from unittest import mock
@@ -137,7 +140,60 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.starling.write([ban])
         self.assertFalse(await self.is_stale())
 
-    @unittest.expectedFailure  # loss-25: a write takes its turn only when it is awaited.
+    @unittest.expectedFailure  # late-9: only a node could tell, and this client asks none.
+    async def test_a_write_that_is_given_up_stops_counting_when_another_sender_makes_it_good(self):
+        self.starling._nodes.retry_for, self.snapshot = 0, 9
+        await self.starling.write([report("unheard")])
+        async with Starling(self.starling._nodes.route.addresses.queue[0].url, patience=60) as other:
+            await other.write([report("unheard", 2)])
+        await self.await_word(lambda ms: ms == 0 or ms > 600)
+        self.assertFalse(await self.is_stale())
+
+    async def test_frameworks_can_tell_that_a_call_must_be_awaited(self):
+        double = mock.create_autospec(Starling, instance=True)
+        for name in {name for name in vars(Starling) if not name.startswith("_")} - {"watch", "events"}:
+            call = getattr(self.starling, name)
+            self.assertTrue(inspect.iscoroutinefunction(call), name)
+            self.assertTrue(asyncio.iscoroutinefunction(functools.partial(call)), name)
+            self.assertIsInstance(getattr(double, name), mock.AsyncMock)
+
+    async def test_calls_that_start_together_keep_their_order(self):
+        calls = [self.starling.write([report("car")]), self.starling.claim("car", "claimed", "ride", 600),
+                 self.starling.release("car", "claimed", "ride"), self.starling.write([report("car", 2)])]
+        await asyncio.gather(*reversed(calls))
+        self.assertEqual([write.get("seq", "claim" if "add" in write else "release") for write in self.sent],
+                         [1, "claim", "release", 2])
+
+    async def test_so_do_those_of_as_completed(self):
+        calls = [asyncio.wait_for(self.starling.write([report("car", seq)]), 60) for seq in range(40)]
+        for call in asyncio.as_completed(calls):
+            await call
+        self.assertEqual([write["seq"] for write in self.sent], list(range(40)))
+
+    async def test_a_call_does_not_overtake_one_that_was_just_given_to_a_task(self):
+        first = asyncio.create_task(self.starling.write([report("car")]))
+        await self.starling.write([report("car", 2)])
+        await first
+        self.assertEqual(self.sent, [report("car"), report("car", 2)])
+
+    async def test_a_call_that_is_not_awaited_or_is_cancelled_at_once_sends_nothing(self):
+        spare = self.starling.claim("car", "claimed", "spare", 600)
+        self.addCleanup(spare.close)
+        started = asyncio.create_task(self.starling.claim("car", "claimed", "started", 600))
+        await asyncio.sleep(0)
+        started.cancel()
+        asyncio.create_task(self.starling.claim("car", "claimed", "unstarted", 600)).cancel()
+        await self.starling.write([report("car")])
+        self.assertEqual(self.sent, [report("car")])
+
+    async def test_a_call_that_is_no_json_fails_alone_and_leaves_nothing_waiting(self):
+        writes = report("car"), {**report("car", 2), "lon": object()}, report("car", 3)
+        results = await asyncio.gather(*(self.starling.write([write]) for write in writes), return_exceptions=True)
+        self.assertIsInstance(results[1], TypeError)
+        self.assertEqual(self.sent, [report("car"), report("car", 3)])
+        self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
+
+    @unittest.expectedFailure  # loss-25: a call that is awaited only after a later one cannot be told from a spare.
     async def test_calls_keep_their_order_however_they_are_awaited(self):
         calls = [self.starling.write([report("car")]), self.starling.claim("car", "claimed", "ride", 600),
                  self.starling.release("car", "claimed", "ride"), self.starling.write([report("car", 2)])]
@@ -155,6 +211,16 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.await_word(lambda ms: ms > 500)
         await self.starling.write([report("unheard", 2)])
         self.assertFalse(await self.is_stale())
+
+    @unittest.expectedFailure  # renewed-links: a node keeps the last word of a closed connection for a second.
+    async def test_a_wait_is_also_withdrawn_on_the_connections_that_have_just_been_replaced(self):
+        call = asyncio.create_task(self.starling.write([report("slow")]))
+        await self.await_word(lambda _: len(self.last_words) > 12)
+        lapsed_ms = max(self.last_words.values()) - 1000
+        self.freed.set()
+        await call
+        await self.starling._backlog._teller
+        self.assertEqual([ms for ms in self.last_words.values() if ms > max(lapsed_ms, 0)], [])
 
     async def test_a_long_wait_is_told_at_more_addresses(self):
         servers = [await self.serve() for _ in range(5)]

@@ -1,6 +1,7 @@
 """Fixes what a call was given, so that its caller may change or reuse that at once."""
 import functools
 import inspect
+import sys
 from collections.abc import Iterable, Mapping
 from typing import Any, Callable, TypeVar, cast
 
@@ -30,5 +31,13 @@ def copies_arguments(method: Call) -> Call:
     @functools.wraps(method)
     def call(self: object, *given: Any, **named: Any) -> Any:
         return method(self, *map(_fixed, given), **{name: _fixed(each) for name, each in named.items()})
-    # From Python 3.12 on, code that asks can still tell that it must be awaited.
-    return cast(Call, getattr(inspect, "markcoroutinefunction", lambda same: same)(call))
+    _mark_as_async(call)
+    return cast(Call, call)
+
+
+def _mark_as_async(function: Callable[..., Any]) -> None:
+    """A framework that takes it for a plain function would drop its coroutine."""
+    if sys.version_info >= (3, 12):
+        inspect.markcoroutinefunction(function)
+    else:  # In 3.11 the flag is what `inspect` reads, and it does not change how a call runs.
+        function.__code__ = function.__code__.replace(co_flags=function.__code__.co_flags | inspect.CO_COROUTINE)

@@ -1,9 +1,10 @@
 """The client's calls."""
+import itertools
 import json
 import ssl
 import time
 import uuid
-from typing import Any, Iterable, Self, cast
+from typing import Any, Coroutine, Iterable, Self, cast
 from urllib.parse import quote
 
 from .arguments import copies_arguments
@@ -37,6 +38,8 @@ class Starling:
         self._backlog = Backlog(self._nodes.route)
         self._stream = Stream(self._nodes, self._backlog)
         self._turns = Turns(self._nodes, self._backlog)
+        # A write is numbered as it is called. Its coroutine may start after those of later calls.
+        self._numbers = itertools.count()
 
     async def __aenter__(self) -> Self:
         return self
@@ -50,28 +53,31 @@ class Starling:
         await self._nodes.route.close()
 
     @copies_arguments
-    async def write(self, writes: Iterable[Write], *, live: bool = True) -> list[WriteResult]:
+    def write(self, writes: Iterable[Write], *, live: bool = True) -> Coroutine[Any, Any, list[WriteResult]]:
         """Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
 
         :param live: False for a file's load, whose waits then make nobody's results stale
         """
-        return await self._turns.write([with_release_key(write) for write in writes], live)
+        return self._write(next(self._numbers), writes, live)
 
     @copies_arguments
-    async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
-                    condition: Filter | None = None) -> WriteResult:
+    def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
+              condition: Filter | None = None) -> Coroutine[Any, Any, WriteResult]:
         """Of the holders who want this mark on an object that is there and matches, one gets `applied`."""
-        return await self._mark({"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds,
-                                 "if": condition or {}, "key": uuid.uuid4().hex})
+        return self._mark(next(self._numbers), {
+            "op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds,
+            "if": condition or {}, "key": uuid.uuid4().hex})
 
-    async def renew(self, id: str, mark: str, holder: str, ttl_seconds: float) -> WriteResult:
+    @copies_arguments
+    def renew(self, id: str, mark: str, holder: str, ttl_seconds: float) -> Coroutine[Any, Any, WriteResult]:
         """`conflict` means that the claim is lost."""
-        return await self._mark(
-            {"op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds, "renew": True})
+        return self._mark(next(self._numbers), {
+            "op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds, "renew": True})
 
-    async def release(self, id: str, mark: str, holder: str) -> WriteResult:
+    @copies_arguments
+    def release(self, id: str, mark: str, holder: str) -> Coroutine[Any, Any, WriteResult]:
         """Leaves another holder's mark alone."""
-        return await self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
+        return self._mark(next(self._numbers), {"op": "mark", "id": id, "drop": [mark], "holder": holder})
 
     @copies_arguments
     async def query(self, query: Query) -> Result:
@@ -136,8 +142,11 @@ class Starling:
                     raise
                 await self._fetch(path_of(name), None, "DELETE")
 
-    async def _mark(self, mark: Mark) -> WriteResult:
-        [result] = await self.write([mark])
+    async def _write(self, number: int, writes: Iterable[Write], live: bool) -> list[WriteResult]:
+        return await self._turns.write(number, [with_release_key(write) for write in writes], live)
+
+    async def _mark(self, number: int, mark: Mark) -> WriteResult:
+        [result] = await self._write(number, [mark], live=True)
         if result["outcome"] == "invalid":
             raise StarlingError(result["error"])
         return result

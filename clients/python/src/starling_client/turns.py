@@ -66,12 +66,36 @@ class Turns:
         # The objects whose reports find no room. The writes behind those would find none either.
         self._without_room: set[str] = set()
         self._senders: set[asyncio.Task[None]] = set()
+        # By number, the calls that have started in this turn of the loop.
+        self._starting: dict[int, list[Entry]] = {}
 
-    async def write(self, writes: list[Write], live: bool) -> list[WriteResult]:
+    async def write(self, number: int, writes: list[Write], live: bool) -> list[WriteResult]:
+        """Calls that start together go by their numbers, since `as_completed` starts them in any order."""
         if not writes:
             return []
         call, now = Call(LIVE_PATH if live else f"{LIVE_PATH}?live=false", len(writes)), time.monotonic()
         entries = [Entry(call, write, object_of(write)) for write in writes]
+        for entry in entries:
+            self._count(entry, now)
+        if not self._starting:
+            asyncio.get_running_loop().call_soon(self._queue_starting)
+        self._starting[number] = entries
+        await call.ended
+        return [entry.result or {"id": entry.write.get("id"), "outcome": "refused",
+                                 "error": "an earlier write to this object failed"} for entry in entries]
+
+    def _queue_starting(self) -> None:
+        starting, self._starting, now = self._starting, {}, time.monotonic()
+        for _, entries in sorted(starting.items()):
+            try:
+                self._queue(entries, now)
+            except Exception as failure:
+                for entry in entries:
+                    self._uncount(entry)
+                if not (ended := entries[0].call.ended).done():
+                    ended.set_exception(failure)
+
+    def _queue(self, entries: list[Entry], now: float) -> None:
         free = []
         for entry in entries:
             if entry.id in self._last:
@@ -84,9 +108,6 @@ class Turns:
             self._last[entry.id] = entry
             self._count(entry, now)
         self._start(free)
-        await call.ended
-        return [entry.result or {"id": entry.write.get("id"), "outcome": "refused",
-                                 "error": "an earlier write to this object failed"} for entry in entries]
 
     def _start(self, entries: list[Entry]) -> None:
         for entry in entries:
@@ -157,7 +178,11 @@ class Turns:
         if counts and entry.tried_at is None:
             entry.tried_at = now
             self._backlog.add(now)
-        elif not counts and entry.tried_at is not None:
+        elif not counts:
+            self._uncount(entry)
+
+    def _uncount(self, entry: Entry) -> None:
+        if entry.tried_at is not None:
             self._backlog.remove(entry.tried_at)
             entry.tried_at = None
 
