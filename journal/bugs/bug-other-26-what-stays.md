@@ -19,3 +19,14 @@ Fixed are [the half-close](bug-other-26-half-close-at-a-standby.md), [the memory
 | One machine got most votes after another was replaced. | [It is no bug](../491-nothing-waits-for-everything.md): one of two machines must have most of three votes. |
 | The `verify` of 0.5.0, and releases by clients of 0.4.0, fail. | They send releases without a key. To take those would bring back [wrong-8](bug-wrong-8-late-copies.md). |
 | Three old scripts showed their bugs on crowded cores. | [They passed with more CPU](../673-the-published-scripts-on-0-6-0.md), and were not run again for this entry. |
+
+## Tests for the rows on clients and `ingest`
+
+| Row | Test, or why there is none |
+|---|---|
+| A given-up write that another sender makes good | `test_backlog.py` expects the failure. A fix would have to ask a node about each. |
+| An election begins the wait for `ingest` anew. | `SenderBehindTest` expects the failure. A fix would put the wait's end into the cuts. |
+| Reports wait behind refused tags. | Any other order would break the promise that an object's writes apply as they were called. `test_a_report_counts_behind_one_whose_tags_find_no_room` shows the wait. |
+| A link that breaks for half a second costs 1.4 s. | [The write really takes a second](../372-freshness-and-clients-tried.md), so the mark is true. Showing it takes lost packets and real timers. |
+| `ingest` stops for up to 50 s. | It takes real brokers and their timeouts, so no test can be quick. |
+| A watch thread falls behind. | It depends on the machine's speed, as do the delays after many puts or stalled disks. |

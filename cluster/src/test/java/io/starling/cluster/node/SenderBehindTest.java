@@ -1,5 +1,6 @@
 package io.starling.cluster.node;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender says that it is behind its queue, while nodes fail. */
 class SenderBehindTest {
@@ -117,6 +119,21 @@ class SenderBehindTest {
         world.runFor(millis(15_000));
 
         assertThat(staleCuts).startsWith(true).endsWith(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "other-26: a new leader begins the wait anew", withExceptions = AssertionError.class)
+    void anElectionDoesNotProlongTheWaitForIt() {
+        restart(3);
+        world.runFor(millis(8000));
+        String lost = nodes.status("a").orElseThrow().getLeader();
+        world.node(lost).powerLoss();
+        world.runFor(millis(6000));
+        staleCuts.clear();
+        world.runFor(millis(1000));
+        checkState(!staleCuts.isEmpty());
+
+        assertThat(staleCuts).endsWith(false);
     }
 
     @Test
