@@ -149,6 +149,14 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.await_word(lambda ms: ms == 0 or ms > 600)
         self.assertFalse(await self.is_stale())
 
+    async def test_writes_behind_a_failed_one_stay_unsent_while_another_object_is_retried(self):
+        self.starling._nodes.retry_for = 0
+        first = [report("lost", seq) for seq in range(1, 5001)]
+        later = [report("lost", seq) for seq in range(5001, 10_001)]
+        results = await self.starling.write([*first, report("unheard"), *later], live=False)
+        self.assertEqual(results[-1]["outcome"], "refused")
+        self.assertEqual(self.sent[len(first):], [report("unheard")])
+
     async def test_frameworks_can_tell_that_a_call_must_be_awaited(self):
         double = mock.create_autospec(Starling, instance=True)
         for name in {name for name in vars(Starling) if not name.startswith("_")} - {"watch", "events"}:

@@ -100,7 +100,7 @@ export class Turns {
         due.forEach((entry, index) => entry.settle((entry.result = results[index]!)));
       const beforeRetry = (results: WriteResult[]): void => {
         take(results);
-        this.#freeOthers(request, later);
+        this.#freeOthers(request, later, failed);
       };
       try {
         take(await this.#settle(entries[0]!.call.path, writes, beforeRetry));
@@ -116,13 +116,13 @@ export class Turns {
   }
 
   /** Takes the objects that need not wait for a retry out of these requests, and lets them go on. */
-  #freeOthers(request: Entry[], later: Entry[][]): void {
+  #freeOthers(request: Entry[], later: Entry[][], failed: ReadonlyMap<string, Entry>): void {
     const unsettled = request.filter(hasFailed);
     const first = new Map(unsettled.reverse().map((entry) => [entry.id, entry]));
     for (const entry of first.values()) this.#setRoom(entry, laterMayFit(entry));
     // Other failures would befall the rest of a large call too, so that keeps its pace.
     const others = unsettled.every(findsNoRoom) ? request.concat(later.flat()) : request;
-    const free = new Set(others.map(({ id }) => id).filter((id) => !first.has(id)));
+    const free = new Set(others.map(({ id }) => id).filter((id) => !first.has(id) && !failed.has(id)));
     const followers = takeOut(request, free).flatMap((entry) => this.#finish(entry));
     this.#start(later.flatMap((entries) => takeOut(entries, free)).concat(followers));
   }

@@ -131,6 +131,13 @@ test('a long wait is told at more addresses', async (context) => {
   await call;
 });
 
+test('writes behind a failed one stay unsent while another object is retried', async (context) => {
+  const { node, starling } = await setUp(context, 0);
+  const track = Array.from({ length: 10_000 }, (_, place) => report('unheard', place + 1));
+  await starling.write([...track.slice(0, 5000), report('new'), ...track.slice(5000)], { live: false });
+  assert.deepEqual(node.sent.slice(5000), [report('new')]);
+});
+
 test('a wait is told on ever new connections to one address, though each answers', async (context) => {
   const { node, starling } = await setUp(context);
   const call = starling.write([report('slow')]);

@@ -3,7 +3,7 @@ import asyncio
 import collections
 import time
 from dataclasses import dataclass, field
-from typing import Iterable
+from typing import Container, Iterable
 
 from .backlog import Backlog
 from .delivery import Delivery
@@ -128,11 +128,12 @@ class Turns:
                     entry.is_skipped_for_room = True
                     self._count(entry, time.monotonic())
             if due := [entry for entry in request if entry.id not in failed and not entry.call.ended.done()]:
-                await self._send(due, request, later)
+                await self._send(due, request, later, failed)
                 failed |= {entry.id: entry for entry in due if entry.is_unsettled and not entry.call.ended.done()}
             self._start([follower for entry in request for follower in self._finish(entry)])
 
-    async def _send(self, due: list[Entry], request: list[Entry], later: Iterable[list[Entry]]) -> None:
+    async def _send(self, due: list[Entry], request: list[Entry], later: Iterable[list[Entry]],
+                    failed: Container[str]) -> None:
         """Stops trying once all their calls have been cancelled."""
         def take_results() -> None:
             for entry, result in zip(due, delivery.results):
@@ -140,7 +141,7 @@ class Turns:
 
         def before_retry() -> None:
             take_results()
-            self._free_others(request, later)
+            self._free_others(request, later, failed)
 
         calls = {entry.call.ended for entry in due}
         delivery = Delivery(self._nodes, due[0].call.path, [entry.write for entry in due], before_retry)
@@ -152,7 +153,7 @@ class Turns:
             if failure and not ended.done():
                 ended.set_exception(failure)
 
-    def _free_others(self, request: list[Entry], later: Iterable[list[Entry]]) -> None:
+    def _free_others(self, request: list[Entry], later: Iterable[list[Entry]], failed: Container[str]) -> None:
         """Takes the objects that need not wait for a retry out of these requests, and lets them go on."""
         unsettled = [entry for entry in request if entry.is_unsettled]
         first = {entry.id: entry for entry in reversed(unsettled)}
@@ -160,7 +161,7 @@ class Turns:
             self._set_room(entry, entry.later_may_fit)
         # Other failures would befall the rest of a large call too, so that keeps its pace.
         others = [request, *later] if all(entry.finds_no_room for entry in unsettled) else [request]
-        free = {entry.id for entries in others for entry in entries} - first.keys()
+        free = {entry.id for entries in others for entry in entries if entry.id not in failed} - first.keys()
         followers = [follower for entry in take_out(request, free) for follower in self._finish(entry)]
         self._start([entry for entries in later for entry in take_out(entries, free)] + followers)
 
