@@ -213,6 +213,11 @@ final class LabelDraft {
         return Maps.transformValues(marks, Tenure::holder);
     }
 
+    /** By the {@link MarkClock}, for a mark that it has. */
+    long expiryOf(String name) {
+        return Objects.requireNonNull(marks.get(name)).expires;
+    }
+
     Set<String> endedMarks() {
         return dropped;
     }

@@ -6,6 +6,7 @@ import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.model.Limits;
+import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,8 +110,10 @@ final class MarkJoin {
         }
         Set<String> marksBefore = giveWay(marks, labels);
         Set<String> fieldsBefore = giveWay(values, labels);
+        boolean expiriesAgree = joinExpiries(marks, labels);
         disputed = (standing.isNews() || from.sources.backups().contains(stored.getBackup()))
-                && (isDisputed(marks, left.getMarkHoldersMap().keySet())
+                && (!expiriesAgree
+                        || isDisputed(marks, left.getMarkHoldersMap().keySet())
                         || isDisputed(values, Set.of())
                         || mayEndAny(marks, from)
                         || mayEndAny(values, from));
@@ -177,11 +180,42 @@ final class MarkJoin {
      * has not ended another's claim that it knew nothing of.
      */
     private boolean isDisputed(Names names, Set<String> claims) {
-        boolean returns = stored.getAncestorsList().stream().anyMatch(Lineage.of(stored.getTarget())::covers);
+        boolean returns = stemsFromHere();
         return names.known().stream()
                 .filter(name ->
                         names.differs(name) && (names.saved.containsKey(name) || names.savedEnds.contains(name)))
                 .anyMatch(name -> returns || !names.own.contains(name) || claims.contains(name));
+    }
+
+    private boolean stemsFromHere() {
+        return stored.getAncestorsList().stream().anyMatch(Lineage.of(stored.getTarget())::covers);
+    }
+
+    /**
+     * For the marks that both have, with one holder. A claim's other expiry counts as a late renewal, which never shortens it.
+     * Returns false if some mark keeps an expiry that may be outdated.
+     */
+    private boolean joinExpiries(Names marks, LabelDraft labels) {
+        MarkClock clock = table.markClock;
+        long downSince = clock.downMicros() - clock.downMicrosBefore(BackupTimes.exported(stored));
+        boolean agree = true;
+        for (String name : marks.saved.keySet()) {
+            boolean own = marks.own.contains(name);
+            if (marks.differs(name) || (own && !stemsFromHere() && !marks.unsure.contains(name))) {
+                continue;
+            }
+            String holder = stored.getMarkHoldersOrDefault(name, "");
+            long saved = clock.timeAt(stored.getMarkExpiresOrDefault(name, ObjectState.NEVER));
+            long held = labels.expiryOf(name);
+            if (standing == Standing.LATER && !own && saved > clock.timeAt(table.snapshot)) {
+                labels.add(List.of(name), holder, saved);
+            } else if (holder.isEmpty() || Math.max(saved, held) == ObjectState.NEVER) {
+                agree &= saved <= held && held - downSince <= saved;
+            } else if (standing.isNews()) {
+                labels.renew(List.of(name), saved);
+            }
+        }
+        return agree;
     }
 
     /** What was set under a newer report than the backup's is newer, wherever it is from. */
