@@ -15,6 +15,7 @@ import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Course;
 import io.starling.model.geo.Place;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -404,6 +405,10 @@ final class Judge {
                 visits.setDownMicros(
                         object.slot,
                         downMicros - (object.isPresent(snapshot) ? 0 : snapshot - Math.min(snapshot, exported)));
+                if (!exact) {
+                    // It decides the reason of an enter in this step.
+                    before.expires = ObjectState.NEVER;
+                }
             }
             visit = visits.add(object.slot, edition.fence);
         } else if (visit == Visits.NONE || !beganSooner(visit, stored)) {
@@ -434,6 +439,18 @@ final class Judge {
             leave(visit, edition, Reason.MOVED, new Sighting(object.state, later.getEntered()));
         }
         return ends;
+    }
+
+    /** Ends the visits that wait for the object, if a backup from after their start has it visit only these fences. */
+    void endWaits(LongSet visitedThen, long exported) {
+        for (int visit = visits.first(object.slot), next; visit != Visits.NONE; visit = next) {
+            next = visits.next(visit);
+            if ((visits.has(visit, Visits.LEAVING) || !object.isPresent(snapshot))
+                    && visits.snapshot(visit) < exported
+                    && !visitedThen.contains(visits.fence(visit))) {
+                leave(visit, editionOf(visit), Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
+            }
+        }
     }
 
     /** Begins a visit from a backup with an event, if it holds and the object lacks it. Returns whether it did. */

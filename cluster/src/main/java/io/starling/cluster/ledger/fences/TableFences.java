@@ -383,6 +383,10 @@ public final class TableFences {
             judge.awaitsVisits = isBounded() && stored.getLaterVisits() && (continues || !wasHere);
             judge.judge(false, judge.snapshot / 1000);
             judge.awaitsVisits = false;
+            if (testimony.follows() && !stored.getEarlierVisits() && !stored.getLaterVisits()) {
+                judge.endWaits(
+                        LongOpenHashSet.toSet(known.stream().mapToLong(visit -> visit.getKey().fence)), exported);
+            }
             judge.rearm();
         }
     }

@@ -66,10 +66,11 @@ final class Restoration {
         boolean datesVisits = standing == Standing.KNOWN
                 ? stored.getEarlierVisits() || stored.getRevive()
                 : !mayHaveEnded && (standing.isNews() || rank.outdates() > 0 || !stored.hasBackup());
+        boolean hasLaterVisits = standing == Standing.KNOWN && wasRestored && followsItsOtherBackups();
         testimony = new Testimony(
                 mayHaveEnded || !held.equals(Version.NONE),
-                datesVisits,
-                anew || (standing == Standing.OWN && rank.outdates() > 0));
+                datesVisits || hasLaterVisits,
+                anew || hasLaterVisits || (standing == Standing.OWN && rank.outdates() > 0));
 
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));
@@ -135,6 +136,15 @@ final class Restoration {
         if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {
             table.fences.afterRestore(slot, stored, testimony);
         }
+    }
+
+    /** Fences begin and end visits without a write, so such a backup can have news of an object that is known. */
+    private boolean followsItsOtherBackups() {
+        Provenance from = new LabelDraft(table.labels(found)).provenance;
+        Lineage seenIn = from.seenIn.with(from.sources);
+        return !seenIn.isEmpty()
+                && !seenIn.covers(stored.getBackup())
+                && Standing.lineageOf(stored).covers(seenIn);
     }
 
     private boolean hasItsVersion(int slot) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -191,6 +192,72 @@ class RestoredBackupsTest {
         assertThat(second.object("car").getVisitsList())
                 .hasSize(1)
                 .isEqualTo(first.object("car").getVisitsList());
+    }
+
+    @Test
+    void aLaterBackupEndsAVisitWhoseWaitHadRunOut() {
+        FenceOp.Builder patient = fences(1).get(0).toBuilder();
+        patient.getPutBuilder().setLeaveAfterSeconds(20);
+        List.of(first, second).forEach(table -> table.take(List.of(patient.build()), List.of()));
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        first.write(REMOVAL + 2);
+        first.write("id:'car' lon:9 lat:9 seq:3");
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsList()).isEmpty();
+        assertThat(second.steps.events)
+                .extracting(event -> event.getKind().name())
+                .containsExactly("LEAVE");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "wrong-37: no single write of the restore shows what the backup lacks",
+            withExceptions = AssertionError.class)
+    void soItDoesAmongVeryManyVisits() {
+        List<FenceOp.Builder> all =
+                fences(2_100).stream().map(FenceOp::toBuilder).toList();
+        all.get(0).getPutBuilder().setLeaveAfterSeconds(20).getCircleBuilder().setLon(9);
+        List.of(first, second)
+                .forEach(table ->
+                        table.take(all.stream().map(FenceOp.Builder::build).toList(), List.of()));
+        first.write("id:'car' lon:9 lat:2 seq:1");
+        second.restore(first.backup());
+        first.write(REMOVAL + 2);
+        first.write(REPORT + 3);
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsCount())
+                .isEqualTo(first.object("car").getVisitsCount());
+    }
+
+    @Test
+    void aRestoredSpacesBackupsDateTheVisitsOfObjectsThatNeverReportedThere() {
+        var third = new BackedUpTable(first);
+        first.write(REPORT + 1);
+        BackedUpTable.Backup original = first.backup();
+        List.of(second, third).forEach(table -> table.restore(original));
+        second.take(fences(1), List.of());
+        BackedUpTable.Backup older = second.backup();
+        third.take(fences(1), List.of());
+
+        third.restore(older);
+        assertThat(third.object("car").getVisitsList())
+                .hasSize(1)
+                .isEqualTo(second.object("car").getVisitsList());
+
+        for (int lon : List.of(9, 1)) {
+            FenceOp.Builder moved = fences(1).get(0).toBuilder();
+            moved.getPutBuilder().setVersion(20 - lon).getCircleBuilder().setLon(lon);
+            second.take(List.of(moved.build()), List.of());
+        }
+        List.of(second.backup(), older).forEach(third::restore);
+        assertThat(third.object("car").getVisitsList())
+                .hasSize(1)
+                .isEqualTo(second.object("car").getVisitsList());
     }
 
     private static void leaveAndBeFoundAgain(BackedUpTable table) {

@@ -1,0 +1,13 @@
+# A later backup did not end a visit
+
+**Found by** the independent test of the operator's tools, run by a model.
+
+**How it showed.** After two backups in order, a taxi that had left a rank with `leaveAfterSeconds` was still first in its queue, and kept that place when it returned. And the backup of a restored space gave idle objects' visits the time of the restore.
+
+**Cause.** A restore looked only at the visits that the backup has, so one that it lacks began its wait anew. And an object that nobody had written counted as known, though fences begin and end visits without a write.
+
+**Fix.** From level 6 on, a later backup ends the waiting visits that it lacks, with a `leave`. A backup that descends from all of an object's others decides its visits, even if the rest of the object is known. It cost nothing.
+
+**What is left.** An object with over 2,048 visits is restored by several writes, and none of them shows what the backup lacks. Its ended visits still last one more wait.
+
+**Tests.** `RestoredBackupsTest.aLaterBackupEndsAVisitWhoseWaitHadRunOut` and `aRestoredSpacesBackupsDateTheVisitsOfObjectsThatNeverReportedThere` failed without the fix. `soItDoesAmongVeryManyVisits` is expected to fail.
