@@ -1,10 +1,10 @@
 package io.starling.cluster.manager;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toMap;
 
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Cores;
 import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.HostLag;
@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
@@ -95,11 +94,11 @@ final class Pace {
                 .map(RegionRecord::getPath)
                 .distinct()
                 .count();
-        long able = hostsAmong(nodes);
+        long able = Cores.hostsAmong(nodes);
         // Each host that is not in reserve has a box or more.
         long hosts = Math.min(able, boxes);
         long sharing = hosts + (able - hosts) / IDLE_NODES_PER_HOST;
-        int cores = coresOf(nodes);
+        int cores = Cores.of(nodes);
         long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
         long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
         long forRoles = (long) (MILLIS_PER_CENTRAL_ROLE
@@ -113,31 +112,8 @@ final class Pace {
      */
     static boolean suitsAReserve(Configuration configuration) {
         List<NodeRecord> nodes = configuration.recentMembers();
-        double perCore = (double) hostsAmong(nodes) / coresOf(nodes);
+        double perCore = (double) Cores.hostsAmong(nodes) / Cores.of(nodes);
         return perCore <= 1 || perCore > MOST_HOSTS_PER_CORE;
-    }
-
-    private static long hostsAmong(List<NodeRecord> nodes) {
-        return nodes.stream()
-                .filter(node -> node.getHosts() > 0)
-                .map(Configuration::name)
-                .distinct()
-                .count();
-    }
-
-    /** The nodes of a local cluster each pose as a machine, but their address gives them away. */
-    private static int coresOf(List<NodeRecord> nodes) {
-        return Math.min(coresBy(NodeRecord::getMachine, nodes), coresBy(Pace::addressOf, nodes));
-    }
-
-    private static int coresBy(Function<NodeRecord, String> place, List<NodeRecord> nodes) {
-        return nodes.stream().collect(toMap(place, NodeRecord::getMachineCores, Math::max)).values().stream()
-                .reduce(0, Integer::sum);
-    }
-
-    private static String addressOf(NodeRecord node) {
-        String name = Configuration.name(node);
-        return name.contains(":") ? name.substring(0, name.lastIndexOf(':')) : name;
     }
 
     /** The report of the latest box's quickest host, by which writes are paced. */

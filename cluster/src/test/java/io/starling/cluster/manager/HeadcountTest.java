@@ -68,6 +68,21 @@ class HeadcountTest {
         cluster.await(s -> gateways(s).size() == 15 && ledgerNodes(s).size() == 15 && s.getProblemsCount() == 0);
     }
 
+    @ParameterizedTest(name = "{0} machines of {1} cores")
+    @CsvSource({"10, 2", "1, 8"})
+    void threadsWithoutCoresSpreadNoRole(int machines, int cores) {
+        var cluster = new TestCluster(1, node -> "m" + node % machines, node -> "", 10);
+        cluster.coresForHosts = hosts -> cores;
+        cluster.world.node(name(0)).crash();
+        IntStream.range(0, 10).forEach(node -> cluster.start(node, 2));
+
+        cluster.world.runFor(millis(20_000));
+
+        ClusterStatus status = cluster.await(s -> s.getNodesCount() == 10);
+        assertThat(gateways(status)).hasSize(8);
+        assertThat(ledgerNodes(status)).hasSize(6);
+    }
+
     @Test
     void equalLargeNodesHaveEveryRoleWithoutALoadAndKeepIt() {
         var cluster = new TestCluster(List.of(name(0), name(1), name(2)));

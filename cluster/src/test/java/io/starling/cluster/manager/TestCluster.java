@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -51,6 +52,7 @@ final class TestCluster {
     /** What the nodes are given at their next start. */
     long clusterId;
 
+    IntUnaryOperator coresForHosts = hosts -> hosts > 1 ? 2 * hosts : 1;
     Supplier<Level> level = Level::unstored;
 
     private long seq;
@@ -117,6 +119,7 @@ final class TestCluster {
     }
 
     private void start(int node, int hosts, String machine) {
+        world.node(name(node)).machineCores(coresForHosts.applyAsInt(hosts));
         var settings = new NodeSettings(
                 name(node),
                 seeds,

@@ -86,6 +86,7 @@ public final class SimNode implements Platform {
     private Machine machine;
     private @Nullable Incarnation process;
     private long heapBytes = 4L << 30;
+    private int machineCores = 1;
     private boolean powerless;
     private boolean showsUptime;
     private long bootNanos;
@@ -191,6 +192,16 @@ public final class SimNode implements Platform {
     /** Call before it boots. */
     public void heapBytes(long bytes) {
         heapBytes = bytes;
+    }
+
+    @Override
+    public int machineCores() {
+        return machineCores;
+    }
+
+    /** What it tells the cluster from its next start. */
+    public void machineCores(int cores) {
+        machineCores = cores;
     }
 
     @Override

@@ -208,6 +208,7 @@ final class Cluster {
         String name = "n" + settings.size();
         settings.put(
                 name, new NodeSettings(name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles));
+        world.node(name).machineCores(sharesMachines || hosts == 1 ? 1 : 2 * hosts);
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
         start(name);
         return name;

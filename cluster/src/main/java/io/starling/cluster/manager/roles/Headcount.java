@@ -25,6 +25,9 @@ final class Headcount {
      */
     private static final int ROLES = 3;
 
+    /** As in the default of {@code --hosts}. */
+    private static final int CORES_PER_HOST = 2;
+
     private final Configuration configuration;
     private final int least;
     private double load;
@@ -76,8 +79,8 @@ final class Headcount {
     }
 
     /**
-     * Returns the number that there should be. Where all nodes have threads for more messages, a role spreads further
-     * before any load asks for it. To spread it later takes capacity just when there is none.
+     * Returns the number that there should be. Where all nodes have threads and cores for more messages, a role spreads
+     * further before any load asks for it. To spread it later takes capacity just when there is none.
      */
     int widen(int count, List<NodeRecord> holders, Collection<NodeRecord> able, Situation situation) {
         int threads = configuration.members().stream()
@@ -85,7 +88,9 @@ final class Headcount {
                 .filter(hosts -> hosts > 0)
                 .min()
                 .orElse(1);
-        int wide = Math.min(least * threads, able.size());
+        List<NodeRecord> nodes = configuration.recentMembers();
+        long coresEach = Cores.of(nodes) / Math.max(1, Cores.hostsAmong(nodes));
+        int wide = (int) Math.min(least * Math.min(threads, coresEach / CORES_PER_HOST), able.size());
         return Math.max(count, situation.calm() ? wide : Math.min(wide, holders.size()));
     }
 
