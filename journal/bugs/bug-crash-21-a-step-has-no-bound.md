@@ -36,4 +36,7 @@ come later, and members of their fences are unavailable meanwhile. The effect on
 **Deleting a space** deleted all its fences from the catalog in one step. From level 6 on, each of the next steps deletes 1,024. The deletion notes its last such step, so every table knows which steps change the catalog without a row.
 `DeletedFencesTest` and `FencesOfASpaceTest` cover it.
 
+**What is left.** Each of the 64 shards has its own budget, and judges an object whole. So a crowd that enters 20,000 fences makes 1.28 million events in one step.
+With three real nodes on three cores, other writes waited 9 s behind 200 cars, and 14 to 20 s behind 40,000. It takes speed, or objects that are judged across steps. One case of `BoundedStepsTest` is expected to fail.
+
 **Tests.** `BoundedStepsTest`, `UnboundedStepsTest` and `LargeRecordsTest`.

@@ -95,6 +95,11 @@ final class Drill {
         });
     }
 
+    /** From now on every machine runs for only this share of the time, in bursts. */
+    void throttle(double share) {
+        world.nodes().forEach(node -> node.machine().throttle(share));
+    }
+
     Span calm(int seconds) {
         endSpan("");
         world.runFor(seconds * SECOND);

@@ -104,6 +104,31 @@ class DrillTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "hang-28: the backlog of a shortage of CPU keeps results stale for as long again",
+            withExceptions = AssertionError.class)
+    void resultsAreFreshASecondAfterAShortageOfCpu() {
+        Drill drill = fiveNodes();
+        drill.throttle(0.1);
+        drill.calm(FAULT_SECONDS);
+        drill.throttle(1);
+        drill.calm(1);
+
+        assertThat(drill.calm(1).citySeconds()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-28: CPU time that is withheld in bursts makes results stale, though enough is left",
+            withExceptions = AssertionError.class)
+    void aLoadThatTakesAThirdOfTheCoresStaysFreshOnNearlyHalfOfTheirTime() {
+        Drill drill = fiveNodes();
+        drill.throttle(0.45);
+
+        assertThat(drill.calm(4).citySeconds()).isZero();
+    }
+
+    @Test
     void resultsAreSoonFreshAfterARestartOfAll() {
         assertThat(fiveNodes().isStaleAfterARestartOfAll(10)).isFalse();
     }

@@ -16,6 +16,7 @@ import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.fences.TableFences;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.simulation.FenceInputs;
 import io.starling.cluster.simulation.FenceOracle;
 import io.starling.cluster.simulation.FieldInputs;
@@ -136,6 +137,19 @@ class BoundedStepsTest {
 
         assertThat(fences().visitCount()).isEqualTo(8 * 20_001);
         restart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "crash-21: each shard has a budget of its own, so one step of all makes over a million events",
+            withExceptions = AssertionError.class)
+    void aCrowdInAllShardsMakesNoStepThatTakesSeconds() {
+        steady.take(steady.after(1000).build(), circles(20_000, fence -> {}), List.of());
+
+        List<FenceEvent> ofOneShard =
+                steady.take(steady.after(1000).build(), List.of(), numbered(500, "id:'%d' seq:1" + INSIDE));
+
+        assertThat(ofOneShard.size() * Shards.COUNT).isLessThan(250_000);
     }
 
     @Test
