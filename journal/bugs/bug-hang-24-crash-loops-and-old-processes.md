@@ -20,4 +20,4 @@ Nodes that have passed once stay ready.
 
 **Tests.** Three cases of `DepartingNodesTest` and both of `LoneSurvivorTest` failed before the fixes. One each of `DrainTest` and `CutOffGatewayTest` was expected to fail, and each has another such case for what is left.
 
-The script for the old process later failed its set-up now and then. It always cut off the third node, and required that the lead stay, which it cannot if that node leads.
+The script for the old process later failed its set-up now and then. It always cut off the third node, and required that the lead stay, which it cannot if that node leads. A copy that cuts off a follower passed seven runs of seven, and showed the bug on 0.6.0.
