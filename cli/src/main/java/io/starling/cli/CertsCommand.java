@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.starling.server.api.TokenLines;
 import io.starling.server.net.Certificates;
 import io.starling.server.net.Secrets;
 import java.io.IOException;
@@ -48,25 +49,32 @@ final class CertsCommand implements Callable<Integer> {
                     "Two nodes have the same first name, which names a node's folder. Put each one's own name first.");
         }
         Certificates authority = Certificates.openAuthority(folder);
-        List<String> revoked = revokedRoles();
-        String tokens = tokens(ROLES);
+        List<Path> earlier = tokensFiles();
+        var asMade = new StringBuilder();
+        var asGranted = new StringBuilder();
+        List<String> changed = new ArrayList<>();
+        for (String role : ROLES) {
+            boolean isNew = earlier.isEmpty() || !Files.exists(folder.resolve(role + ".token"));
+            String made = firstLineOf(role);
+            String granted = isNew ? made : TokenLines.grantedByAll(tokenOf(role), earlier);
+            asMade.append(made);
+            asGranted.append(granted);
+            if (!granted.equals(made)) {
+                changed.add(role + ".token");
+            }
+        }
         for (List<String> hosts : hostsByNode) {
             Path own = folderOf(hosts);
-            boolean lacksSome = !Files.exists(own) && !revoked.isEmpty();
+            Path tokens = own.resolve("tokens");
             authority.issue(own, hosts, Duration.ofDays(days));
-            if (lacksSome) {
-                Secrets.write(
-                        own.resolve("tokens"),
-                        tokens(ROLES.stream()
-                                .filter(role -> !revoked.contains(role))
-                                .toList()));
-                System.out.printf(
-                        "Left the token for %s out of %s, since another node's file lacks it. Add it unless it is revoked.%n",
-                        String.join(" and ", revoked), own.resolve("tokens"));
-            } else {
-                writeUnlessPresent(own.resolve("tokens"), tokens);
+            if (!Files.exists(tokens)) {
+                Secrets.write(tokens, asGranted.toString());
+                changed.forEach(name -> System.out.printf(
+                        "%s grants %s only what all other nodes' files do, which may be nothing.%n", tokens, name));
+            } else if (!Files.readString(tokens, ISO_8859_1).contentEquals(asMade)) {
+                System.out.printf("Kept %s, which differs from the .token files. Edit it to change it.%n", tokens);
             }
-            System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, own.resolve("tokens"));
+            System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, tokens);
         }
         System.out.printf(
                 "Clients need %s, and one of read.token, write.token and admin.token beside it.%n",
@@ -77,15 +85,6 @@ final class CertsCommand implements Callable<Integer> {
 
     private Path folderOf(List<String> hosts) {
         return folder.resolve(hosts.get(0).replace("*", "any"));
-    }
-
-    /** An operator revokes and adds tokens in that file. */
-    private static void writeUnlessPresent(Path file, String tokens) throws IOException {
-        if (!Files.exists(file)) {
-            Secrets.write(file, tokens);
-        } else if (!Files.readString(file, ISO_8859_1).equals(tokens)) {
-            System.out.printf("Kept %s, which differs from the .token files. Delete it to have it made anew.%n", file);
-        }
     }
 
     private static List<String> hosts(String node) {
@@ -101,41 +100,16 @@ final class CertsCommand implements Callable<Integer> {
         return hosts;
     }
 
-    /** Those whose line has been taken out of some node's file. */
-    private List<String> revokedRoles() throws IOException {
-        List<Path> files;
+    /** An operator revokes, restricts and adds tokens in these. */
+    private List<Path> tokensFiles() throws IOException {
         try (var all = Files.list(folder)) {
-            files = all.map(each -> each.resolve("tokens"))
-                    .filter(Files::exists)
-                    .toList();
+            return all.map(each -> each.resolve("tokens")).filter(Files::exists).toList();
         }
-        List<String> revoked = new ArrayList<>();
-        for (String role : ROLES) {
-            if (Files.exists(folder.resolve(role + ".token")) && !isInAll(tokenOf(role), files)) {
-                revoked.add(role);
-            }
-        }
-        return revoked;
     }
 
-    private static boolean isInAll(String token, List<Path> files) throws IOException {
-        for (Path file : files) {
-            if (Files.readAllLines(file, ISO_8859_1).stream()
-                    .noneMatch(line -> line.contains(token) && !line.strip().startsWith("#"))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    /** Returns the lines of a node's token file. A writer may read too, as a dispatcher must. */
-    private String tokens(List<String> roles) throws IOException {
-        var lines = new StringBuilder();
-        for (String role : roles) {
-            lines.append(role.equals("write") ? "read,write" : role).append(' ');
-            lines.append(tokenOf(role)).append('\n');
-        }
-        return lines.toString();
+    /** A writer may read too, as a dispatcher must. */
+    private String firstLineOf(String role) throws IOException {
+        return (role.equals("write") ? "read,write" : role) + " " + tokenOf(role) + "\n";
     }
 
     private String tokenOf(String role) throws IOException {

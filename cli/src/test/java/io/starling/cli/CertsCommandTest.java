@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CertsCommandTest {
     @TempDir
@@ -82,18 +83,56 @@ class CertsCommandTest {
         assertThat(folder).isEmptyDirectory();
     }
 
+    /** T stands for the token, and a semicolon ends a line. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            write | read T                   | read,write T          | read T
+            write | read,write T space=north | write T space=north   | write T space=north
+            write | read T;write T           | read,write T          | read,write T
+            admin | admin T space=north      | admin T               | admin T space=north
+            admin | admin T                  | monitor T             | monitor T
+            admin | admin T                  | admin T               | admin T
+            write | read,write T space=north | read,write T          |
+            write | read T                   | write T               |
+            write | read,write T # revoked   | read,write T          |
+            write | read,write T-2           | read,write T          |
+            """)
+    void anAddedNodeGrantsATokenWhatAllOthersDo(String role, String atA, String atB, String expected) throws Exception {
+        certs("a", "b");
+        String token = Files.readString(folder.resolve(role + ".token")).strip();
+        Files.writeString(folder.resolve("a/tokens"), atA.replace("T", token).replace(';', '\n'));
+        Files.writeString(folder.resolve("b/tokens"), atB.replace("T", token));
+
+        certs("c");
+
+        assertThat(Files.readAllLines(folder.resolve("c/tokens")))
+                .filteredOn(line -> line.contains(token))
+                .map(line -> line.replace(token, "T"))
+                .isEqualTo(Stream.ofNullable(expected).toList());
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "hole-25: an added node gives a token the roles that it has lost",
-            withExceptions = AssertionError.class)
-    void anAddedNodeGivesNoTokenARoleThatItHasLost() throws Exception {
+    void aFolderThatWasMadeBeforehandGetsNoRevokedToken() throws Exception {
         certs("a");
         Path edited = folder.resolve("a/tokens");
-        Files.writeString(edited, Files.readString(edited).replace("read,write ", "read "));
+        Files.write(edited, Files.readAllLines(edited).subList(0, 2));
+        Files.createDirectory(folder.resolve("b"));
 
         certs("b");
 
-        assertThat(folder.resolve("b/tokens")).content().doesNotContain("read,write ");
+        assertThat(folder.resolve("b/tokens")).hasSameTextualContentAs(edited);
+    }
+
+    @Test
+    void aTokenThatIsMadeAnewIsNotTakenForRevoked() throws Exception {
+        certs("a");
+        Files.delete(folder.resolve("write.token"));
+
+        certs("b");
+
+        assertThat(folder.resolve("b/tokens"))
+                .content()
+                .contains("read,write " + Files.readString(folder.resolve("write.token")));
     }
 
     private void certs(String... nodes) throws Exception {

@@ -5,9 +5,7 @@ import io.starling.model.BadInput;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Grants;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -46,7 +44,7 @@ final class TokenFile {
     TokenFile(Path file, LongSupplier clock) throws IOException {
         this.file = file;
         this.clock = clock;
-        seen = read(file);
+        seen = TokenLines.read(file);
         inForce = seen;
         lookedNanos = clock.getAsLong();
         faultsChangedNanos = lookedNanos;
@@ -86,7 +84,7 @@ final class TokenFile {
         Optional<String> before = currentComplaint();
         Optional<String> failed = Optional.empty();
         try {
-            follow(read(file));
+            follow(TokenLines.read(file));
         } catch (NoSuchFileException | AccessDeniedException withdrawn) {
             follow(new TokenLines(Map.of(), List.of(cannotRead(withdrawn))));
         } catch (IOException failure) {
@@ -127,11 +125,5 @@ final class TokenFile {
 
     private String cannotRead(IOException failure) {
         return file + " cannot be read (" + failure.getClass().getSimpleName() + ")";
-    }
-
-    /** A comment may be in any encoding. */
-    private static TokenLines read(Path file) throws IOException {
-        var text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-        return TokenLines.parse(text, file);
     }
 }

@@ -8,14 +8,20 @@ import io.starling.model.SpaceRules;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Role;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What lines such as {@code read,write TOKEN} or {@code read TOKEN space=NAME} grant. Blank lines and those that start with {@code #}
@@ -23,12 +29,33 @@ import java.util.regex.Pattern;
  *
  * @param grants by each token's {@link Grants#digest}
  */
-record TokenLines(Map<String, Caller> grants, List<String> faults) {
+public record TokenLines(Map<String, Caller> grants, List<String> faults) {
     private static final Pattern TOKEN = Pattern.compile("[!-~]{16,512}");
     private static final String SPACE = "space=";
 
     /** Some editors put a byte order mark before the first line. */
     private static final CharMatcher BLANK = CharMatcher.whitespace().or(CharMatcher.is('\uFEFF'));
+
+    /** Returns a line that grants the token what each of these files does. It is empty if that is nothing. */
+    public static String grantedByAll(String token, List<Path> files) throws IOException {
+        Caller common = Caller.ANYBODY;
+        for (Path file : files) {
+            common = common.and(read(file).grants.getOrDefault(Grants.digest(token), Caller.NOBODY));
+        }
+        String roles = common.has(Role.ADMIN)
+                ? "admin"
+                : Stream.of(Role.READ, Role.WRITE, Role.MONITOR)
+                        .filter(common::has)
+                        .map(role -> role.name().toLowerCase(Locale.ROOT))
+                        .collect(Collectors.joining(","));
+        String space = common.space().isEmpty() ? "" : " " + SPACE + common.space();
+        return roles.isEmpty() || files.isEmpty() ? "" : roles + " " + token + space + "\n";
+    }
+
+    /** A comment may be in any encoding. */
+    static TokenLines read(Path file) throws IOException {
+        return parse(new String(Files.readAllBytes(file), StandardCharsets.UTF_8), file);
+    }
 
     static TokenLines parse(String text, Path file) {
         Map<String, Caller> grants = new HashMap<>();
