@@ -72,16 +72,30 @@ class FloodTest {
         assertThat(longestLagNanos).hasValueLessThan(MILLISECONDS.toNanos(1000));
     }
 
+    @Test
+    void severalConnectionsFloodsHoldTheTimeBackOnlyForTheirFirstReads() throws Exception {
+        List<RawGrpc> flooders = connect(3);
+        stopLoop(1);
+        for (RawGrpc flooder : flooders) {
+            lookUp(flooder, 2000);
+        }
+
+        resume.countDown();
+
+        lookedUp.acquire(3 * 2000);
+        assertThat(longestLagNanos).hasValueLessThan(MILLISECONDS.toNanos(2000));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void manyConnectionsThatEachAskLittleHoldTheTimeBackForOneReadEach(boolean inTheirFirstBytes) throws Exception {
+    void noTimePassesConnectionsThatAreUnread(boolean inTheirFirstBytes) throws Exception {
         askLittle(inTheirFirstBytes);
-        assertThat(longestLagNanos).hasValueLessThanOrEqualTo(MILLISECONDS.toNanos(CROWD * 100));
+        assertThat(longestLagNanos).hasValue(MILLISECONDS.toNanos(CROWD * 100));
     }
 
     @Test
     @ExpectedToFail(
-            value = "late-8: any unread connection may hold a write, so results wait for it",
+            value = "hole-1: any unread connection may hold a write, so results wait for it",
             withExceptions = AssertionError.class)
     void manyConnectionsThatEachAskLittleGiveWayToo() throws Exception {
         askLittle(false);
@@ -90,7 +104,7 @@ class FloodTest {
 
     @Test
     @ExpectedToFail(
-            value = "late-8: any unread connection may hold a write, so results wait for it",
+            value = "hole-1: any unread connection may hold a write, so results wait for it",
             withExceptions = AssertionError.class)
     void andSoTheyDoInTheirFirstBytes() throws Exception {
         askLittle(true);

@@ -41,6 +41,8 @@ class ListenerTest {
     @Test
     void aWriteAtTheEndOfAFloodOfNewConnectionsIsWaitedFor() throws Exception {
         serveCrowd(CROWD - 1);
+
+        assertThat(longestLagNanos).hasValueGreaterThan(MILLISECONDS.toNanos(CROWD * 100));
         assertThat(arrivals).containsOnly(Arrival.live(0));
     }
 
@@ -53,13 +55,11 @@ class ListenerTest {
 
     @Test
     @ExpectedToFail(
-            value = "late-8: any unread connection may hold a write, so results wait for it",
+            value = "hole-1: any unread connection may hold a write, so results wait for it",
             withExceptions = AssertionError.class)
-    void aFloodOfNewConnectionsHoldsLittleTimeBackAndAWriteAtItsEndIsRefused() throws Exception {
-        serveCrowd(CROWD - 1);
-
+    void aFloodOfNewConnectionsHoldsLittleTimeBack() throws Exception {
+        serveCrowd(CROWD);
         assertThat(longestLagNanos).hasValueLessThan(MILLISECONDS.toNanos(1000));
-        assertThat(arrivals).isNotEmpty().allMatch(arrival -> arrival.kind() == Arrival.Kind.OVERDUE);
     }
 
     @Test
