@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -213,6 +214,37 @@ class IntakeTest {
 
             assertThat(timeAfterPolls(served)).isEqualTo(SECOND);
         }
+    }
+
+    @Test
+    void pipelinedWritesWhoseRepliesAreNotReadKeepTheirSpaceWaitingFor30Seconds() throws Exception {
+        try (var served = new Served(cluster.ports());
+                var socket = served.connectUnread()) {
+            fill(served, socket, pipelined("/v1/write", ""));
+            assertGivenUpAfter30Seconds();
+        }
+    }
+
+    @Test
+    void andSoDoesAStreamThatReadsNoReplies() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var call = call(served, null, null);
+            WriteRequest request = request(20_000);
+            while (takesMore(served, () -> offer(call, request))) {}
+            assertGivenUpAfter30Seconds();
+        }
+    }
+
+    private void assertGivenUpAfter30Seconds() throws InterruptedException {
+        cluster.nowNanos.set(29 * SECOND);
+        Thread.sleep(500); // Time for some looks.
+        assertThat(cluster.tickets).contains("default opened").doesNotContain("default unread");
+        // The kernel may yet take a reply, and then the 30 s begin anew.
+        for (int tries = 0; tries < 200 && !cluster.tickets.contains("default unread"); tries++) {
+            cluster.nowNanos.addAndGet(SECOND / 2);
+            Thread.sleep(100);
+        }
+        assertThat(Set.copyOf(cluster.tickets)).contains("default unread");
     }
 
     private static String pipelined(String path, String header) {

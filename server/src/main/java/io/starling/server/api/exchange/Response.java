@@ -158,7 +158,8 @@ public final class Response {
         return leftBytes.get();
     }
 
-    boolean hasWaited(long nanos) {
+    /** Whether no piece has left for so long, though one waits. */
+    public boolean hasWaited(long nanos) {
         long since = waitingSince;
         return since != Budget.NOT_WAITING && memory.nanos() - since >= nanos;
     }

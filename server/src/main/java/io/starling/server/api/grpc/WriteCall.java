@@ -17,6 +17,7 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.StuckSender;
 import io.starling.server.api.intake.OwnWait;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
@@ -50,6 +51,8 @@ final class WriteCall extends RepliedCall<Writes> {
     private final LiveWriters writers;
     private final Copies copies;
     private final OpenWrites open;
+    private final StuckSender stuck;
+    private volatile boolean released;
 
     WriteCall(Start start, WritePort writes, Set<Role> roles, LiveWriters writers) {
         super(start, MOST_UNANSWERED);
@@ -63,6 +66,8 @@ final class WriteCall extends RepliedCall<Writes> {
                 patienceNanos(start.headers()),
                 arrivedNanos -> writers.open(scope.space, arrivedNanos));
         inBuffers = writer.newWait();
+        stuck = new StuckSender(
+                connection(), () -> isPaused() && !released, nanos -> waitingSince() <= memory.nanos() - nanos);
         open = answerBeforeHangUp(this::finishIfAnswered);
     }
 
@@ -82,6 +87,7 @@ final class WriteCall extends RepliedCall<Writes> {
     void onPaused() {
         if (isAwaited() && !isClosed()) {
             inBuffers.begin(connection().earliestNanos());
+            stuck.watch();
         }
     }
 
@@ -138,6 +144,7 @@ final class WriteCall extends RepliedCall<Writes> {
 
     @Override
     void release() {
+        released = true;
         if (isPaused() && isAwaited()) {
             writers.open(scope.space, connection().earliestNanos()).fail();
         }

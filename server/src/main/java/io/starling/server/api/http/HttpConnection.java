@@ -17,6 +17,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.guard.StuckSender;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.WebSocket;
@@ -52,6 +53,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     /** Of those among them that bring live writes, until their exchanges have what was read. */
     private final IdentityHashMap<HttpRequest, Tickets.Ticket> tickets = new IdentityHashMap<>(0);
 
+    private final StuckSender stuck;
     private final @Nullable Goodbye goodbye;
     private @Nullable Exchange exchange;
     private @Nullable Exchange slow;
@@ -73,6 +75,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         this.routes = routes;
         this.budget = budget;
         this.workers = workers;
+        stuck = new StuckSender(
+                channel, () -> !tickets.isEmpty(), nanos -> exchange != null && exchange.response.hasWaited(nanos));
         goodbye = channel.pipeline().get(Goodbye.class);
         if (goodbye != null) {
             goodbye.follow(() -> exchange != null && exchange.isReceived());
@@ -90,7 +94,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         } else if (message instanceof HttpObject part) {
             if (exchange != null && part instanceof HttpRequest later) {
                 pipelines = true;
-                routes.onQueued(later, channel).ifPresent(ticket -> tickets.put(later, ticket));
+                routes.onQueued(later, channel).ifPresent(ticket -> {
+                    tickets.put(later, ticket);
+                    stuck.watch();
+                });
             }
             ahead.add(part);
             aheadBytes += RequestDecoder.bytesOf(part);
