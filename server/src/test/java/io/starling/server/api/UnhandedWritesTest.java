@@ -15,7 +15,9 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort.Duty;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -197,6 +199,29 @@ class UnhandedWritesTest {
     }
 
     @Test
+    void inAnEndlessBodyThatGoesOnAfterItsLastLineUntilTheNodeHangsUp() throws Exception {
+        ports.writeRefusal = Optional.of("busy");
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            var replies = new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8));
+            send(caller, "POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + chunk(update(1)));
+            while (!replies.readLine().contains("busy")) {}
+            send(caller, chunk(update(2)));
+            while (!replies.readLine().contains("busy")) {}
+            ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
+            send(caller, chunk(update(3)));
+            while (!replies.readLine().contains("busy")) {}
+
+            for (int seq = 4; seq < 7; seq++) {
+                send(caller, chunk(update(seq)));
+                assertThat(ports.nextEndOfTicket()).as("at %d", seq).isEqualTo("default unread");
+                ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+            }
+            assertThat(replies.lines()).anyMatch(line -> line.contains("Go on in a new request"));
+        }
+    }
+
+    @Test
     void atANodeThatStandsByWhoseGatewayFallsSilent() throws Exception {
         far.acknowledger = held::add;
         try (var node = new Served(ports.ports());
@@ -311,6 +336,10 @@ class UnhandedWritesTest {
 
     private static String update(int seq) {
         return "{\"op\":\"update\",\"id\":\"car\",\"seq\":" + seq + ",\"lon\":1,\"lat\":1}\n";
+    }
+
+    private static String chunk(String text) {
+        return Integer.toHexString(text.length()) + "\r\n" + text + "\r\n";
     }
 
     private static void send(Socket socket, String text) throws IOException {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Ports;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -43,6 +45,7 @@ public final class Exchange implements Budget.Holder {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final byte[] END = new byte[0];
     private static final Task NOTHING = () -> {};
+    private static final long DROP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     public interface Task {
         void run() throws IOException;
@@ -65,6 +68,7 @@ public final class Exchange implements Budget.Holder {
     private volatile Runnable onRoom = () -> run(NOTHING);
     private volatile @Nullable Consumer<String> onEvicted;
     private volatile @Nullable LongConsumer onDropped;
+    private volatile long nextDropNanos = Long.MIN_VALUE;
     private volatile long bodyAwaitedSince = Budget.NOT_WAITING;
     private volatile long lineAwaitedSince = Budget.NOT_WAITING;
     private volatile long frameAwaitedSince = Budget.NOT_WAITING;
@@ -211,7 +215,7 @@ public final class Exchange implements Budget.Holder {
         read(reader);
     }
 
-    /** Takes what hears of the first part of the body that is thrown away, and of when that arrived. */
+    /** Takes what hears, once a second at most, that a part of the body is thrown away, and when that arrived. */
     public void whenDropped(LongConsumer listener) {
         onDropped = listener;
     }
@@ -219,10 +223,17 @@ public final class Exchange implements Budget.Holder {
     /** A part of the body is thrown away unread. */
     public void onDropped(@Nullable Arrival arrival) {
         LongConsumer listener = onDropped;
-        onDropped = null;
-        if (listener != null) {
-            listener.accept(arrival == null ? memory.nanos() : arrival.earliestNanos());
+        long nowNanos = memory.nanos();
+        if (listener == null || nowNanos < nextDropNanos) {
+            return;
         }
+        boolean goesOn = nextDropNanos != Long.MIN_VALUE;
+        if (goesOn && !HttpUtil.isContentLengthSet(request) && (writer == null || writer.isLive())) {
+            response.closeAfterwards(); // Or a sender who has missed the response's end would lose all its further
+            // writes.
+        }
+        nextDropNanos = nowNanos + DROP_PERIOD_NANOS;
+        listener.accept(arrival == null ? nowNanos : arrival.earliestNanos());
     }
 
     private void drop(BodyQueue.Chunk chunk) {
