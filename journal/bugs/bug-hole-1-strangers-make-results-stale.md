@@ -38,3 +38,19 @@ The flooded loop trailed by 110 to 150 ms, and the allowance of 150 ms comes on 
 the backlogs that may hold writers. On a scripted clock the lag fell from 339 ms to under 250. On real nodes 78 of 261 lines were stale
 where 47 of 264 had been, and 14 of 250 against 26 of 259 with the flood and the passing node on a core of their own. That is no clear
 gain, so it was not kept. More cores helped both builds, but it was not shown that CPU is the only cause.
+
+## Many connections, since freshness must be proved
+
+[late-8](bug-late-8-write-at-a-rejoined-node.md) brought a part of this back: results are stale while a node is over 400 ms behind with the first reads of many connections. It stays, since the two demands conflict.
+Take two runs that differ only in one unread connection, which holds a valid live write in the first and a stranger's request in the second. Until it reads those bytes, the node acts alike in both.
+It must say stale in the first, so it does in the second. These ways out were considered, and none was built:
+
+| Idea | Why not |
+|---|---|
+| Pass over waiting connections and refuse their writes, as 0.6.0 did | The write is missing from fresh results until it is read. That is late-8. |
+| Close a connection, or pass over its address, after a 401 | A proxy carries writers over the same ones. |
+| Answer TLS handshakes only while reads keep up | The writer waits unseen in its handshake, and a flood need only connect first and send later. |
+| Read faster, or first reads before all others | It only raises the size of the flood that it takes. |
+
+Two cases of `FloodTest` and one of `ListenerTest` show it, and are expected to fail. They cannot pass by luck: all bytes are sent while the loop stands still, and only its work moves the clock.
+`noTimePassesConnectionsThatAreUnread` pins the lag of the first two at exactly 2.5 s, where they ask for under 1 s.

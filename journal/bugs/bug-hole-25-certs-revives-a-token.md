@@ -12,4 +12,8 @@
 
 **Test.** `CertsCommandTest.anAddedNodeGetsNoTokenThatAnotherHasLost`.
 
-**The independent try** found that a token which had only lost a role or been tied to a space gets everything back, and that a folder made beforehand skips the check. Both are open. The first has a case that is expected to fail.
+**The independent try** found that a token which had only lost a role or been tied to a space gets everything back, and that a folder made beforehand skips the check.
+The check only searched the files for the token's text, so a line that nodes skip as bad counted too.
+
+**Second fix.** `certs` reads the files with the nodes' own parser, and any new file grants a token what all of them do. If they put it in different spaces, that is nothing.
+`anAddedNodeGrantsATokenWhatAllOthersDo` and `aFolderThatWasMadeBeforehandGetsNoRevokedToken` fail without it.

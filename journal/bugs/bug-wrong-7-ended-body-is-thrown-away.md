@@ -1,0 +1,15 @@
+# wrong-7 came back: the rest of an ended body was thrown away, and results were fresh
+
+**Found by** a developer, a model, who ran the scripts of 0.4.0's bugs again. In one, a streaming sender was left waiting for a hang-up.
+
+**How it showed.** A bridge streamed reports in one chunked request, and never retried. One burst passed its space's rate, so the node ended the response 10 s later.
+The bridge went on sending. None of that applied, and after 10 s more results were fresh, up to 47 s behind. A sender that reads only once it has sent all would never have noticed.
+
+**Cause.** The node read the rest of the body in order to keep the connection, but only the first discarded part left a ticket. The same went for a body that got a 503 or had too many bad lines.
+
+**Fix.** Discarded parts leave a new ticket each second. At the second one, the node also decides to hang up on a live body without a length, and does so 10 s later.
+On a real node no fresh result lacked a report, and the bridge reconnected and caught up.
+
+**Cost.** Such a sender's space is stale until it has reconnected. A sender that takes over a second to end such a body loses its connection.
+
+**Test.** `UnhandedWritesTest.inAnEndlessBodyThatGoesOnAfterItsLastLineUntilTheNodeHangsUp`, which fails without the fix.
