@@ -77,3 +77,7 @@ So much was withheld that they show no gain and no loss. Two limits are clear, t
 
 The frozen leader's run met the waits from 1.7 s on, also during repair. It ended at 16 s, when nine shards still lacked their third copy.
 No older build ran in turn, and 55b1d4cd once did better (above). The broken link cost more than in the one run of [490](490-a-lost-leader-hop-by-hop.md), which has not been looked into.
+
+## On 92a7b985
+
+Seeds 1 to 16 all kept the drills' limits, so the tests' four are not lucky ones. On four cores the loss cost 0 to 362 ms, of 1,000 allowed. On eight it cost nothing, and the return 70 to 134 ms, of 150.
