@@ -6,6 +6,6 @@
 
 **Cause.** These replies print every field of a gRPC message. The fixes of loss-4 and loss-6 had added fields that only gRPC callers use.
 
-**Fix.** `ResultWriter` leaves those five out. The other new fields of such replies, `version` and `eventsLostThrough`, are meant for HTTP callers. It cost nothing.
+**Fix.** `ResultWriter` leaves those out. The other new fields of such replies, `version` and `eventsLostThrough`, are meant for HTTP callers. It cost nothing.
 
 **Test.** `RecordsTest`. Both cases failed without the fix.

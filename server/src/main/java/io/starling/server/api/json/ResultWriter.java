@@ -34,6 +34,7 @@ public final class ResultWriter {
             "starling.v1.ForwarderList.takes_seen",
             "starling.v1.Space.limits_changed",
             "starling.v1.Space.limits_restored",
+            "starling.v1.Space.made_again",
             "starling.v1.Space.restored_from");
 
     private final JsonGenerator json;
