@@ -7,9 +7,10 @@ The bridge went on sending. None of that applied, and after 10 s more results we
 
 **Cause.** The node read the rest of the body in order to keep the connection, but only the first discarded part left a ticket. The same went for a body that got a 503 or had too many bad lines.
 
-**Fix.** Discarded parts leave a new ticket each second. At the second one, the node also decides to hang up on a live body without a length, and does so 10 s later.
+**Fix.** Discarded parts leave a new ticket each second. The node also hangs up on a live body without a length, 10 s after the first.
+A first attempt waited for a second ticket, and so never hung up on a sender that awaits each reply.
 On a real node no fresh result lacked a report, and the bridge reconnected and caught up.
 
-**Cost.** Such a sender's space is stale until it has reconnected. A sender that takes over a second to end such a body loses its connection.
+**Cost.** Such a sender's space is stale until it has reconnected. One that ends such a body by itself loses its connection too, if a part was discarded.
 
 **Test.** `UnhandedWritesTest.inAnEndlessBodyThatGoesOnAfterItsLastLineUntilTheNodeHangsUp`, which fails without the fix.

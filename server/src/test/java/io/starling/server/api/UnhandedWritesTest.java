@@ -31,6 +31,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live writes that reach a node's port, but not its gateway, leave tickets. */
@@ -198,8 +200,9 @@ class UnhandedWritesTest {
         }
     }
 
-    @Test
-    void inAnEndlessBodyThatGoesOnAfterItsLastLineUntilTheNodeHangsUp() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void inAnEndlessBodyThatGoesOnAfterItsLastLineUntilTheNodeHangsUp(int more) throws Exception {
         ports.writeRefusal = Optional.of("busy");
         try (var node = new Served(ports.ports());
                 Socket caller = node.connect()) {
@@ -212,7 +215,7 @@ class UnhandedWritesTest {
             send(caller, chunk(update(3)));
             while (!replies.readLine().contains("busy")) {}
 
-            for (int seq = 4; seq < 7; seq++) {
+            for (int seq = 4; seq < 4 + more; seq++) {
                 send(caller, chunk(update(seq)));
                 assertThat(ports.nextEndOfTicket()).as("at %d", seq).isEqualTo("default unread");
                 ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));

@@ -227,8 +227,7 @@ public final class Exchange implements Budget.Holder {
         if (listener == null || nowNanos < nextDropNanos) {
             return;
         }
-        boolean goesOn = nextDropNanos != Long.MIN_VALUE;
-        if (goesOn && !HttpUtil.isContentLengthSet(request) && (writer == null || writer.isLive())) {
+        if (!HttpUtil.isContentLengthSet(request) && (writer == null || writer.isLive())) {
             response.closeAfterwards(); // Or a sender who has missed the response's end would lose all its further
             // writes.
         }
