@@ -122,8 +122,15 @@ final class MarkJoin {
         left.getMarksList().stream()
                 .filter(name -> !dropsForgotten || !marks.held.containsKey(name))
                 .forEach(name -> labels.raiseVersion(name, Version.ofMark(stored, name)));
+        Map<String, ?> tenures = tenuresOf(labels);
+        Map<String, ?> numbers = Map.copyOf(values.held);
         boolean whole = labels.addMarksOf(left, rank, table, dropsForgotten);
         whole &= fields.addThoseOf(left, rank, join.removal(), labels, dropsForgotten);
+        if (!standing.isNews() && rank.outdates() > 0 && stored.getSourcesCount() == 0) {
+            // This cluster wrote them before a recovery lost them.
+            marks.own.addAll(changed(tenures, tenuresOf(labels)));
+            values.own.addAll(changed(numbers, values.held));
+        }
 
         labels.noteRestoredEnds(takeEnds(marks, marksBefore, labels), takeEnds(values, fieldsBefore, labels), rank);
         labels.keepTimesOf(fields.names());
@@ -133,6 +140,17 @@ final class MarkJoin {
         }
         save(labels);
         return whole;
+    }
+
+    private static Map<String, ?> tenuresOf(LabelDraft labels) {
+        return Map.copyOf(
+                Maps.transformEntries(labels.holders(), (name, holder) -> Map.entry(holder, labels.expiryOf(name))));
+    }
+
+    private static Set<String> changed(Map<String, ?> before, Map<String, ?> after) {
+        return Sets.filter(
+                Sets.union(before.keySet(), after.keySet()),
+                name -> !Objects.equals(before.get(name), after.get(name)));
     }
 
     private void save(LabelDraft labels) {

@@ -40,6 +40,25 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
+    void aLostChangeOfARestoredMarkIsInTheNextBackupOnceItIsBack() {
+        var survivor = new BackedUpTable(first);
+        var last = new BackedUpTable(first);
+        first.write(REPORT + 1, PARDON);
+        Backup move = first.backup();
+        second.restore(move);
+        last.restore(second.backup());
+        survivor.restore(move);
+        second.write(BAN);
+        Backup lost = second.backup();
+        survivor.recoverFrom(second);
+        survivor.restore(lost);
+
+        assertThat(last.restore(survivor.backup())).isEmpty();
+
+        assertThat(last.object("car").getMarksList()).containsExactly("banned");
+    }
+
+    @Test
     void theBackupsOfAnotherSpaceKeepTheirOrder() {
         first.write(REPORT + 1, BAN);
         Backup older = first.backup();
