@@ -2,7 +2,7 @@
 
 **Found by** the independent try of the [fix for deleted spaces](bug-loss-6-deleted-spaces-return.md), run by a model.
 
-**How it showed.** A space was deleted and made again, between two backups or after a restore. In any cluster but the backup's own, it got both tenants' drivers, with exit code 0. A file of one space did that in its own cluster too.
+**How it showed.** A space was deleted and made again, between two backups or after a restore. In any cluster but the backup's own, it got both tenants' drivers, with exit code 0. A file of one space did that in its own cluster too, and so did any after a `recover` that had brought the deleted space back.
 
 **Cause.** `EndedSpaces` compared only the times of one cluster, and nothing recorded that a name had been used before.
 

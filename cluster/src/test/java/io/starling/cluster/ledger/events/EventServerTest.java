@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node that was away for long tells a reader without a cursor. It has one event from before. */
 class EventServerTest {
@@ -43,6 +44,23 @@ class EventServerTest {
     @ValueSource(longs = {0, OLD})
     void aCopyThatIsEmptyOrFarBehindGivesItNoPlace(long snapshot) {
         assertThat(answersOf(new EventCopy(snapshot, snapshot, List.of()))).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-31: a folder of 0.6.0 does not say which events it deleted for room",
+            withExceptions = AssertionError.class)
+    void whatAnEarlierReleaseDeletedForRoomHasExpired() {
+        var disk = new SimDisk();
+        EventLog trimmed = new EventStore(disk, Retention.DEFAULT).log(0);
+        trimmed.add(EventRecord.newBuilder()
+                .setAfter(OLD)
+                .setThrough(MISSED)
+                .addRuns(EventRun.newBuilder().setSnapshot(MISSED))
+                .build());
+        trimmed.sync();
+
+        assertThat(new EventStore(disk, Retention.DEFAULT).expiredThrough()).isGreaterThanOrEqualTo(OLD);
     }
 
     private List<ShardEvents> answersOf(EventCopy copy) {
