@@ -57,3 +57,13 @@ A partition may now use the room that others leave, and all 30,000 events were r
 - A new group does not see a growth whose added partitions all stayed empty for six minutes.
 
 The first two each have a case in `TimeOrderTest` that is expected to fail.
+
+## A growth just before a group's first start
+
+The independent test of clients and connectors, run by a model, grew a topic before the group began, while one producer did not know yet. After a stop of 12 s, a single `ingest` recorded 202 of 300 visits, since a new group stopped merging at its first catch-up.
+
+Each process now goes on merging its own partitions until it has caught up after six minutes, and the commits pass that on. All 300 visits were then recorded. The test is `TimeOrderTest.aNewGroupMergesAfterItHasCaughtUpUntilProducersKnowOfAnEarlierGrowth`.
+
+**Cost.** Every new group pays for the merge during those minutes.
+
+**Left.** Its processes do not wait for each other then, which `meanwhileItsProcessesKeepStep` shows as an expected failure. That would limit every new group to twice its producers' pace, and was not tried.

@@ -14,11 +14,15 @@ final class Growth {
     static final long PRODUCERS_LEARN_NANOS = MINUTES.toNanos(6);
 
     private static final String SETTLED = " settled-partitions:";
+    private static final String YOUNG = " young-group";
 
     private final int firstWidth;
 
     /** All unread records were spread over at least so many partitions. 0 until the group has first caught up. */
     private int settled;
+
+    /** The topic may have grown just before the group began, and some producers may not know yet. */
+    private boolean young;
 
     private int width;
     private long widthSeenNanos;
@@ -31,6 +35,8 @@ final class Growth {
                         each -> Partitions.numberAfter(SETTLED, each).orElse(0L).intValue())
                 .min()
                 .orElse(0);
+        young = settled == 0
+                || commits.stream().anyMatch(each -> each.metadata().contains(YOUNG));
     }
 
     void onWidth(int present, long nowNanos) {
@@ -45,6 +51,7 @@ final class Growth {
         if (nanos - widthSeenNanos >= (isCertain() ? PRODUCERS_LEARN_NANOS : 0)) {
             settled = width;
         }
+        young &= nanos - widthSeenNanos < PRODUCERS_LEARN_NANOS;
     }
 
     /** Kafka does not tell whether a topic grew before the group began with it. */
@@ -52,11 +59,16 @@ final class Growth {
         return Math.max(settled, 1) < width;
     }
 
+    /** So long, each process merges at least its own partitions. */
+    boolean isYoung() {
+        return young && width > 1;
+    }
+
     boolean isCertain() {
         return Math.max(settled, firstWidth) < width;
     }
 
     String inWords() {
-        return SETTLED + settled;
+        return SETTLED + settled + (isYoung() ? YOUNG : "");
     }
 }

@@ -88,8 +88,9 @@ final class TimeOrder {
         var out = new Polled();
         Set<String> merged = new HashSet<>();
         growthByTopic.forEach((topic, growth) -> {
-            if (growth.isPossible()) {
-                Map<TopicPartition, Progress> progress = lag.progressOf(topic);
+            if (growth.isPossible() || growth.isYoung()) {
+                Map<TopicPartition, Progress> progress =
+                        Maps.filterKeys(lag.progressOf(topic), growth.isPossible() ? all -> true : own::contains);
                 merge(progress, own, topic(topic).pace, growth, out);
                 merged.add(topic);
                 progress.values().stream()

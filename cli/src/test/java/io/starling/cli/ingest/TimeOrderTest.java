@@ -120,6 +120,46 @@ class TimeOrderTest {
     }
 
     @Test
+    void aNewGroupMergesAfterItHasCaughtUpUntilProducersKnowOfAnEarlierGrowth() {
+        catchUpAsANewGroupAndRestart();
+        fetch(ADDED, 1);
+        assertThat(take()).isEmpty();
+
+        nowNanos += Growth.PRODUCERS_LEARN_NANOS;
+        endsAt(OLD, 0);
+        endsAt(ADDED, 1);
+        assertThat(take()).containsExactly(1L);
+        take();
+        growth = new Growth(2, List.of(new OffsetAndMetadata(0, growth.inWords())));
+
+        fetch(ADDED, 2);
+        assertThat(take()).containsExactly(2L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-8: a new group's processes keep step only until they first catch up",
+            withExceptions = AssertionError.class)
+    void meanwhileItsProcessesKeepStep() {
+        catchUpAsANewGroupAndRestart();
+        done.remove(OLD);
+        nowNanos += Growth.PRODUCERS_LEARN_NANOS / 2;
+        fetch(ADDED, 5000);
+        endsAt(ADDED, 1);
+
+        assertThat(take()).isEmpty();
+    }
+
+    private void catchUpAsANewGroupAndRestart() {
+        growth = new Growth(2, List.of());
+        take();
+        endsAt(OLD, 0);
+        endsAt(ADDED, 0);
+        take();
+        growth = new Growth(2, List.of(new OffsetAndMetadata(0, growth.inWords())));
+    }
+
+    @Test
     void whatFindsNoRoomIsFetchedAgain() {
         valueBytes = (int) TimeOrder.MOST_BYTES / 2;
         fetch(ADDED, 20, 40);
