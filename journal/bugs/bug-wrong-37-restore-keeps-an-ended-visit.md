@@ -11,3 +11,10 @@
 **What is left.** An object with over 2,048 visits is restored by several writes, and none of them shows what the backup lacks. Its ended visits still last one more wait.
 
 **Tests.** `RestoredBackupsTest.aLaterBackupEndsAVisitWhoseWaitHadRunOut` and `aRestoredSpacesBackupsDateTheVisitsOfObjectsThatNeverReportedThere` failed without the fix. `soItDoesAmongVeryManyVisits` is expected to fail.
+
+## What broke this fix
+
+The independent test of this fix, run by a model, found that it ended live waits: at a fence that only the target has, and for a taxi that had reported since a `recover`.
+Now the object must still have the backup's report, and the fence or the visit must be from a backup, unless that is the space's own. Where that cannot be told, the wait runs its course, as at a fence that both spaces have put themselves. That case had passed, and is now expected to fail. A flag on each visit would tell, but its word has no bit left.
+
+It also found that a visit which a release had begun got the time of the restore. Such a visit now begins as the backup says. `RestoredBackupsTest` has all three cases, which failed before.

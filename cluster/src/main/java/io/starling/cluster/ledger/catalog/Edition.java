@@ -94,6 +94,11 @@ public final class Edition {
         return serial != fence && source == null;
     }
 
+    /** Whether a backup's space has had this fence, as far as a visit that arrived at this snapshot shows. */
+    public boolean isKnownToBackups(long arrived) {
+        return source != null || (serial == fence && arrived < snapshot);
+    }
+
     boolean isGraves() {
         return name.isEmpty();
     }

@@ -441,12 +441,17 @@ final class Judge {
         return ends;
     }
 
-    /** Ends the visits that wait for the object, if a backup from after their start has it visit only these fences. */
-    void endWaits(LongSet visitedThen, long exported) {
+    /**
+     * Ends the visits that wait for the object, if a backup from after their start has it visit only these fences.
+     *
+     * @param own the backup is of this very space, so it knows all fences that were there by then
+     */
+    void endWaits(LongSet visitedThen, long exported, boolean own) {
         for (int visit = visits.first(object.slot), next; visit != Visits.NONE; visit = next) {
             next = visits.next(visit);
             if ((visits.has(visit, Visits.LEAVING) || !object.isPresent(snapshot))
                     && visits.snapshot(visit) < exported
+                    && (own || editionOf(visit).isKnownToBackups(visits.snapshot(visit)))
                     && !visitedThen.contains(visits.fence(visit))) {
                 leave(visit, editionOf(visit), Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
             }

@@ -372,9 +372,15 @@ public final class TableFences {
             known.sort(Comparator.comparingLong(visit -> visit.getKey().fence));
             long exported = Math.max(stored.getExported(), stored.getReported());
             boolean continues = isBounded() && stored.getEarlierVisits() && !restored;
+            // Without a report since, the backup has the last word on the object's visits.
+            boolean decides = testimony.follows()
+                    && judge.object.state.epoch == stored.getEpoch()
+                    && judge.object.state.seq == stored.getSeq();
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
-                boolean begun = (ended || (restored && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
+                boolean changed =
+                        restored || (decides && !continues && judge.object.isInside(visit.getKey(), judge.snapshot));
+                boolean begun = (ended || (changed && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
                 boolean adds = continues ? judge.object.isInside(visit.getKey(), judge.snapshot) : restored && !wasHere;
                 if (adds || begun || testimony.dates()) {
                     judge.restore(visit.getKey(), visit.getValue(), adds, exported);
@@ -383,9 +389,11 @@ public final class TableFences {
             judge.awaitsVisits = isBounded() && stored.getLaterVisits() && (continues || !wasHere);
             judge.judge(false, judge.snapshot / 1000);
             judge.awaitsVisits = false;
-            if (testimony.follows() && !stored.getEarlierVisits() && !stored.getLaterVisits()) {
+            if (decides && !stored.getEarlierVisits() && !stored.getLaterVisits()) {
                 judge.endWaits(
-                        LongOpenHashSet.toSet(known.stream().mapToLong(visit -> visit.getKey().fence)), exported);
+                        LongOpenHashSet.toSet(known.stream().mapToLong(visit -> visit.getKey().fence)),
+                        exported,
+                        testimony.own());
             }
             judge.rearm();
         }

@@ -6,8 +6,9 @@ package io.starling.cluster.ledger.fences;
  * @param wasHere this space may have told of the object's visits, so those that it lacks begin with an event
  * @param dates the table may have missed the start of a visit that it found under way
  * @param follows the backup has seen what became of the visits that the table had when it was taken
+ * @param own the backup is of this very space
  */
-public record Testimony(boolean wasHere, boolean dates, boolean follows) {
+public record Testimony(boolean wasHere, boolean dates, boolean follows, boolean own) {
     /** Below level 6. */
-    public static final Testimony UNORDERED = new Testimony(false, true, false);
+    public static final Testimony UNORDERED = new Testimony(false, true, false, false);
 }

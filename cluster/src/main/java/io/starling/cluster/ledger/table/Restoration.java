@@ -70,7 +70,8 @@ final class Restoration {
         testimony = new Testimony(
                 mayHaveEnded || !held.equals(Version.NONE),
                 datesVisits || hasLaterVisits,
-                anew || hasLaterVisits || (standing == Standing.OWN && rank.outdates() > 0));
+                anew || hasLaterVisits || (standing == Standing.OWN && rank.outdates() > 0),
+                standing == Standing.OWN);
 
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));

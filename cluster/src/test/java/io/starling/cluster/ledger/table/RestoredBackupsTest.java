@@ -8,6 +8,7 @@ import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -163,9 +164,7 @@ class RestoredBackupsTest {
     @ParameterizedTest(name = "the older has an earlier visit: {0}")
     @ValueSource(booleans = {false, true})
     void aLaterBackupBringsAVisitThatWaitsForItsObject(boolean wasInside) {
-        FenceOp.Builder patient = fences(1).get(0).toBuilder();
-        patient.getPutBuilder().setLeaveAfterSeconds(20);
-        List.of(first, second).forEach(table -> table.take(List.of(patient.build()), List.of()));
+        List.of(first, second).forEach(table -> table.take(patientFence(), List.of()));
         first.write(wasInside ? REPORT + 1 : "id:'car' lon:9 lat:9 seq:1");
         second.restore(first.backup());
         first.write(REMOVAL + 2);
@@ -196,15 +195,7 @@ class RestoredBackupsTest {
 
     @Test
     void aLaterBackupEndsAVisitWhoseWaitHadRunOut() {
-        FenceOp.Builder patient = fences(1).get(0).toBuilder();
-        patient.getPutBuilder().setLeaveAfterSeconds(20);
-        List.of(first, second).forEach(table -> table.take(List.of(patient.build()), List.of()));
-        first.write(REPORT + 1);
-        second.restore(first.backup());
-        first.write(REMOVAL + 2);
-        first.write("id:'car' lon:9 lat:9 seq:3");
-
-        second.restore(first.backup());
+        restoreDuringAndAfterAVisit(patientFence());
 
         assertThat(second.object("car").getVisitsList()).isEmpty();
         assertThat(second.steps.events)
@@ -214,24 +205,87 @@ class RestoredBackupsTest {
 
     @Test
     @ExpectedToFail(
+            value = "wrong-37: nothing shows that the backup knew this fence",
+            withExceptions = AssertionError.class)
+    void soItDoesAtAFenceThatTheTargetHasPutItself() {
+        second.take(patientFence(), List.of());
+
+        restoreDuringAndAfterAVisit(patientFence());
+
+        assertThat(second.object("car").getVisitsList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "wrong-37: no single write of the restore shows what the backup lacks",
             withExceptions = AssertionError.class)
     void soItDoesAmongVeryManyVisits() {
-        List<FenceOp.Builder> all =
-                fences(2_100).stream().map(FenceOp::toBuilder).toList();
-        all.get(0).getPutBuilder().setLeaveAfterSeconds(20).getCircleBuilder().setLon(9);
-        List.of(first, second)
-                .forEach(table ->
-                        table.take(all.stream().map(FenceOp.Builder::build).toList(), List.of()));
-        first.write("id:'car' lon:9 lat:2 seq:1");
-        second.restore(first.backup());
-        first.write(REMOVAL + 2);
-        first.write(REPORT + 3);
+        List<FenceOp> all = new ArrayList<>(patientFence());
+        fences(2_100).stream().skip(1).map(FenceOp::toBuilder).forEach(elsewhere -> {
+            elsewhere.getPutBuilder().getCircleBuilder().setLon(9).setLat(9);
+            all.add(elsewhere.build());
+        });
 
-        second.restore(first.backup());
+        restoreDuringAndAfterAVisit(all);
 
         assertThat(second.object("car").getVisitsCount())
                 .isEqualTo(first.object("car").getVisitsCount());
+    }
+
+    private void restoreDuringAndAfterAVisit(List<FenceOp> fences) {
+        first.take(fences, List.of());
+        first.write(REPORT + 1);
+        BackedUpTable.Backup during = first.backup();
+        second.take(fences, List.of());
+        second.restore(during);
+        first.write(REMOVAL + 2);
+        first.write("id:'car' lon:9 lat:9 seq:3");
+        second.restore(first.backup());
+    }
+
+    @Test
+    void aBackupEndsNoWaitAtAFenceThatItNeverKnew() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        second.take(patientFence(), List.of());
+        first.write("id:'car' lon:9 lat:9 seq:2");
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    @ParameterizedTest(name = "it has reported since: {0}")
+    @ValueSource(booleans = {false, true})
+    void aBackupOfLostTimeEndsAWaitUnlessTheObjectHasReportedSince(boolean reported) {
+        List.of(first, second).forEach(table -> table.take(patientFence(), List.of(TestTable.parse(REPORT + 1))));
+        first.write(REMOVAL + 2);
+        first.write("id:'car' lon:9 lat:9 seq:3");
+        BackedUpTable.Backup backup = first.backup();
+        second.recoverFrom(first);
+        if (reported) {
+            second.write(REPORT + 4, "id:'car' lon:9 lat:9 seq:5");
+        }
+
+        second.restore(backup);
+
+        assertThat(second.object("car").getVisitsList()).hasSize(reported ? 1 : 0);
+    }
+
+    @Test
+    void aLaterBackupDatesAVisitThatAReleaseBegan() {
+        FenceOp.Builder ofFreeCars = fences(1).get(0).toBuilder();
+        ofFreeCars.getPutBuilder().getFilterBuilder().addNone("claimed");
+        List.of(first, second).forEach(table -> table.take(List.of(ofFreeCars.build()), List.of()));
+        first.write(REPORT + 1, claim("a"));
+        second.restore(first.backup());
+        first.write(release("a"));
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsList())
+                .hasSize(1)
+                .isEqualTo(first.object("car").getVisitsList());
     }
 
     @Test
@@ -345,6 +399,12 @@ class RestoredBackupsTest {
 
     private static String release(String ride) {
         return "id:'car' op:MARK mark{drop:'claimed' holder:'%s' key:'end-%s'}".formatted(ride, ride);
+    }
+
+    private static List<FenceOp> patientFence() {
+        FenceOp.Builder patient = fences(1).get(0).toBuilder();
+        patient.getPutBuilder().setLeaveAfterSeconds(20);
+        return List.of(patient.build());
     }
 
     private static List<FenceOp> fences(int count) {
