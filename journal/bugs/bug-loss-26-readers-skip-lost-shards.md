@@ -24,6 +24,9 @@ All copies must come out alike, so a shard whose newest copy is on a node of 0.6
 
 **Test.** `RecoverTest.aReaderHearsOfTheEventsOfLostWrites`. The other tests that read after such a recovery now demand the 410 first.
 
+**The independent try** found that readers in a space made after the recovery got the 410 too. They now pass gaps from before their space: `RecoveredSpacesTest`.
+A new channel of an older space still gets it, since its fences may be among the lost writes. `status` exits with 3 for as long.
+
 ## Its leads
 
 | Lead | What came of it |

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.api.v1.EventsRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.spaces.Account;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.writes.StampClock;
 import io.starling.model.SpacePrefix;
@@ -99,9 +100,11 @@ final class EventReader extends Errand implements FencePort.Events {
         fetcher.onAnswer(node, answer.getEventsResult(), nowNanos);
         long missingThrough = 0;
         boolean expired = true;
+        // A gap from before its space was made has none of its events.
+        long made = reads.timeline.spaces.numbered(space()).map(Account::made).orElse(0L);
         for (ShardQueue queue : queues) {
             long end = endOfLoss(queue, nowNanos).orElse(0);
-            if (end > excusedThrough) {
+            if (end > Math.max(excusedThrough, made)) {
                 missingThrough = Math.max(missingThrough, end);
                 expired &= queue.expired || end <= queue.goneThrough;
             } else if (end != 0) {

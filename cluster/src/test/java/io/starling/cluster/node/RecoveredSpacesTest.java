@@ -3,6 +3,7 @@ package io.starling.cluster.node;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.GetReply;
@@ -10,10 +11,12 @@ import io.starling.api.v1.Space;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.Writes;
+import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +70,24 @@ class RecoveredSpacesTest {
                 .getCursor();
         assertThat(cluster.events("c", cluster.cursorPastLoss("c", cursor), last -> {}))
                 .isEqualTo(Map.of("LEAVE depot", Disaster.CARS));
+    }
+
+    @Test
+    void aSpaceThatIsMadeAfterwardsHasLostNoEvents() {
+        cluster.putFence("a", "depot", 10);
+        recoverOnOneNode(false);
+        Space space = Space.newBuilder().setName("new").build();
+        nodes.<Space>ask(reply -> nodes.ports("c").spaces().put(space, reply, Assertions::fail));
+        cluster.world.runFor(millis(1_000));
+
+        FencePort.Events events = in("new")
+                .fences()
+                .events(EventsRequest.newBuilder().setChannel("all").build());
+
+        assertThat(nodes.<FencePort.EventBatch>ask(
+                        reply -> events.next(new FencePort.EventsReply(reply, reply::unavailable))))
+                .isPresent();
+        assertThat(cluster.cursorPastLoss("c", "")).as("in default").isNotEmpty();
     }
 
     private void recoverOnOneNode(boolean restarts) {

@@ -143,8 +143,9 @@ final class MarkJoin {
     }
 
     private static Map<String, ?> tenuresOf(LabelDraft labels) {
-        return Map.copyOf(
-                Maps.transformEntries(labels.holders(), (name, holder) -> Map.entry(holder, labels.expiryOf(name))));
+        return labels.holders().entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> Map.entry(each.getValue(), labels.expiryOf(each.getKey()))));
     }
 
     private static Set<String> changed(Map<String, ?> before, Map<String, ?> after) {
