@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -46,6 +47,7 @@ public final class Exchange implements Budget.Holder {
     private static final byte[] END = new byte[0];
     private static final Task NOTHING = () -> {};
     private static final long DROP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MOST_DROP_PERIODS = 10;
 
     public interface Task {
         void run() throws IOException;
@@ -69,6 +71,7 @@ public final class Exchange implements Budget.Holder {
     private volatile @Nullable Consumer<String> onEvicted;
     private volatile @Nullable LongConsumer onDropped;
     private volatile long nextDropNanos = Long.MIN_VALUE;
+    private final AtomicInteger dropPeriods = new AtomicInteger();
     private volatile long bodyAwaitedSince = Budget.NOT_WAITING;
     private volatile long lineAwaitedSince = Budget.NOT_WAITING;
     private volatile long frameAwaitedSince = Budget.NOT_WAITING;
@@ -227,9 +230,13 @@ public final class Exchange implements Budget.Holder {
         if (listener == null || nowNanos < nextDropNanos) {
             return;
         }
-        if (!HttpUtil.isContentLengthSet(request) && (writer == null || writer.isLive())) {
+        boolean endless = !HttpUtil.isContentLengthSet(request) && (writer == null || writer.isLive());
+        if (endless) {
             response.closeAfterwards(); // Or a sender who has missed the response's end would lose all its further
             // writes.
+        }
+        if (endless && dropPeriods.incrementAndGet() > MOST_DROP_PERIODS) {
+            channel.abortAfter(0); // The response never leaves if its sender reads only once it has sent all.
         }
         nextDropNanos = nowNanos + DROP_PERIOD_NANOS;
         listener.accept(arrival == null ? nowNanos : arrival.earliestNanos());
