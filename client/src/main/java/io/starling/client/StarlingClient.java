@@ -72,6 +72,10 @@ public final class StarlingClient implements AutoCloseable {
         if (settings.behind != null) {
             writer.start();
         }
+        if (!settings.anyStarted.get()) {
+            callLoop.await(directory.started(), settings.timeout);
+            settings.anyStarted.set(true);
+        }
     }
 
     /** Connects with the default options to one or more gateways, each given as {@code HOST:PORT}. */
@@ -79,7 +83,12 @@ public final class StarlingClient implements AutoCloseable {
         return connect(ClientOptions.servers(servers));
     }
 
-    /** Returns at once, and connects in the background. To learn whether the cluster answers, call {@link #status}. */
+    /**
+     * Connects in the background. To learn whether the cluster answers, call {@link #status}.
+     *
+     * <p>A process's first client returns once a server has answered or all have been tried, and at the latest after
+     * {@link ClientOptions#timeout}. While its code loads, it could tell nobody of a write that waits.
+     */
     public static StarlingClient connect(ClientOptions options) {
         return new StarlingClient(options.settings);
     }

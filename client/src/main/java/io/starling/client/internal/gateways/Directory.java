@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -57,6 +58,7 @@ public final class Directory {
     private final Backoff backoff;
     private final Map<String, Server> servers = new LinkedHashMap<>();
     private final Map<String, Gateway> known = new HashMap<>();
+    private final CountDownLatch started = new CountDownLatch(1);
     private List<Gateway> inUse = List.of();
     private volatile List<String> addresses = List.of();
     private volatile List<String> listeners = List.of();
@@ -96,6 +98,11 @@ public final class Directory {
         onCluster.accept(meant);
         loop.execute(this::tick);
         loop.startTicking(TICK_NANOS, this::tick);
+    }
+
+    /** Opens once a server has answered, or all have been tried. Any thread may ask. */
+    public CountDownLatch started() {
+        return started;
     }
 
     /** The gateways that should have work. Any thread may ask. */
@@ -423,6 +430,15 @@ public final class Directory {
         if (identity.isSurveyed()) {
             release();
         }
+        if (started.getCount() > 0 && hasStarted()) {
+            started.countDown();
+        }
+    }
+
+    private boolean hasStarted() {
+        return known.values().stream().anyMatch(gateway -> gateway.cluster != null)
+                || (servers.values().stream().allMatch(server -> server.lookedUp)
+                        && known.values().stream().allMatch(gateway -> gateway.probed));
     }
 
     private void release() {

@@ -8,7 +8,9 @@ import io.starling.api.CallHeaders;
 import io.starling.api.WriteHeaders;
 import io.starling.client.StarlingClient;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -72,6 +74,9 @@ public abstract class Loop {
     public Deadline deadlineAfter(long nanos) {
         return Deadline.after(nanos, TimeUnit.NANOSECONDS);
     }
+
+    /** Has the caller wait for a latch that this loop opens, unless that would hold up a loop. */
+    public void await(CountDownLatch latch, Duration atMost) {}
 
     /** Runs the last task, and then takes no more. */
     public abstract void shutDown(Runnable last);

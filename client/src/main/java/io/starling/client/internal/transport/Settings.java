@@ -7,12 +7,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The values of a {@link ClientOptions}, which says what each means. */
 public final class Settings {
+    private static final AtomicBoolean ANY_STARTED = new AtomicBoolean();
+
     public List<String> servers = List.of();
     public boolean pinned;
     public boolean live = true;
@@ -39,4 +42,7 @@ public final class Settings {
     public @Nullable BooleanSupplier behind;
 
     public Loop.Factory loops = NettyLoop::new;
+
+    /** Whether this process has had a client, and so has loaded the code for connections. */
+    public AtomicBoolean anyStarted = ANY_STARTED;
 }
