@@ -196,6 +196,23 @@ class UnheardFailuresTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "late-3: a node that stalls looks dead, and what it has said of its unread sockets is forgotten",
+            withExceptions = AssertionError.class)
+    void unreadSocketsGoOnCountingWhileTheirNodeStalls() {
+        var senders = new Senders(5);
+        WritePort port = senders.nodes.ports(senders.victim).writes();
+        long readNanos = port.nanos();
+        port.attach(() -> readNanos);
+        senders.run(600);
+        checkState(!senders.run(200).contains(false));
+
+        senders.world.node(senders.victim).pause();
+
+        assertThat(senders.run(1000)).containsOnly(true);
+    }
+
+    @Test
     void aRefusalCountsAtANodeThatReachesOnlyOneWhichJoinedSinceItsCut() {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));
