@@ -17,3 +17,5 @@ The check only searched the files for the token's text, so a line that nodes ski
 
 **Second fix.** `certs` reads the files with the nodes' own parser, and any new file grants a token what all of them do. If they put it in different spaces, that is nothing.
 `anAddedNodeGrantsATokenWhatAllOthersDo` and `aFolderThatWasMadeBeforehandGetsNoRevokedToken` fail without it.
+
+**Its cost.** A token that was made in an earlier run than a new file, but after the other files, looks revoked. So deleting the files one by one no longer replaces a token: edit them.

@@ -14,3 +14,8 @@ On a real node no fresh result lacked a report, and the bridge reconnected and c
 **Cost.** Such a sender's space is stale until it has reconnected. One that ends such a body by itself loses its connection too, if a part was discarded.
 
 **Test.** `UnhandedWritesTest.inAnEndlessBodyThatGoesOnAfterItsLastLineUntilTheNodeHangsUp`, which fails without the fix.
+
+**The independent try,** run by a model, found two gaps.
+
+- The hang-up waited for the response to leave, which it never does if the sender reads nothing. The node now also hangs up after ten seconds with discarded parts (`theNodeHangsUpOnSuchABodyThoughItsRepliesAreUnread`).
+- nginx discards the rest by itself for 30 s, so the node saw none of it and results turned fresh. The recipe now has `lingering_time 5s`. That was checked only on real processes.

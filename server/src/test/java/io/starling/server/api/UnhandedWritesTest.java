@@ -2,6 +2,7 @@ package io.starling.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
@@ -221,6 +222,25 @@ class UnhandedWritesTest {
                 ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
             }
             assertThat(replies.lines()).anyMatch(line -> line.contains("Go on in a new request"));
+        }
+    }
+
+    @Test
+    void theNodeHangsUpOnSuchABodyThoughItsRepliesAreUnread() throws Exception {
+        ports.writeRefusal = Optional.of("busy".repeat(200));
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, "POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n");
+            send(caller, chunk(update(1).repeat(10_000)));
+
+            assertThatIOException().isThrownBy(() -> {
+                for (int seq = 2; seq < 1000; seq++) {
+                    ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+                    send(caller, chunk(update(seq)));
+                    Thread.sleep(20);
+                }
+            });
+            assertThat(ports.tickets).contains("default unread");
         }
     }
 
