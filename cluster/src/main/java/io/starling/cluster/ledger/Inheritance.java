@@ -12,7 +12,6 @@ import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
-import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.Succession;
@@ -87,13 +86,11 @@ public final class Inheritance {
                                 || (alone && copy.step > step));
     }
 
-    /** All copies that leap must come out alike, and release 0.6.0 marks none. */
+    /** Release 0.6.0 takes a gap for expiry, and would pass over the shard's earlier events. */
     private boolean marksLostEvents(int shard) {
-        ShardFate fate = succession.getReport().getShards(shard);
-        return fate.getLoss() != ShardFate.Loss.NONE
-                && first.getReconfiguration().getJoinedList().stream()
-                        .filter(each -> fate.getNodesList().contains(Configuration.name(each)))
-                        .allMatch(each -> each.getNewestLevel() >= Level.SIX);
+        return succession.getSteps(shard) < 0
+                || (first.getReconfiguration().getLevel() >= Level.SIX
+                        && succession.getReport().getShards(shard).getLoss() != ShardFate.Loss.NONE);
     }
 
     private void leap(ShardCopy copy) {
