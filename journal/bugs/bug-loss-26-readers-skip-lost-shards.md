@@ -19,8 +19,9 @@ If no ledger folder survives, the fences and forwarders are gone too, and channe
 
 **Fix.** Every shard that may have lost writes gets the mark. With that alone, readers waited for any absent keeper, which might have had the events. So the table also notes where the gap began, and one copy's word is enough.
 
-**Cost.** After most recoveries, each forwarder stops once and needs `--from`, and readers without a cursor get the 410 until that time has expired. After a return to 0.6.0, they can pass the gap only with `after=now`.
-All copies must come out alike, so a shard whose newest copy is on a node of 0.6.0 gets no mark. Nor does any if the survivors never knew a fence.
+**Cost.** After most recoveries, each forwarder stops once and needs `--from`, and readers without a cursor get the 410 until that time has expired.
+
+**Left open.** The mark was tried at level 5 too, and undone: a gateway of 0.6.0 took the gap for expiry, and silently skipped the intact events before it. Nor is there a mark if the survivors never knew a fence.
 
 **Test.** `RecoverTest.aReaderHearsOfTheEventsOfLostWrites`. The other tests that read after such a recovery now demand the 410 first.
 
