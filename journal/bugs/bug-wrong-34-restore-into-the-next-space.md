@@ -11,8 +11,8 @@ So it does into a cluster's first space of that name, with no data from other sp
 
 A common ancestor does not count, since two tenants may begin with the same backup. To refuse every space that has objects would have broken restores under a reporting fleet.
 
-**Cost.** To merge two clusters' spaces of one name now takes `--space`. So does a repeat after a restore that made a space again and wrote no object, or any such repeat in the file's own cluster at level 5. A file of one space first reads that space.
+**Cost.** To merge two clusters' spaces of one name now takes `--space`. So does a repeat after a restore that made a space again and wrote no object. A file of one space first reads that space.
 
-**Left open.** Level 5 can record neither fact, so there only the file's own cluster tells. Backups of 0.6.0 do not say when their space was made: two of them are still merged, and what only the older has is named.
+**Left open.** Level 5 can record neither fact. To refuse the own cluster's newer spaces there was tried and undone, since an independent try found that an interrupted restore could then not be repeated. Backups of 0.6.0 do not say when their space was made: two of them are still merged, and what only the older has is named.
 
 **Test.** `RestoredSpacesTest`.

@@ -9,6 +9,6 @@
 **Fix.** A later backup's expiry replaces an earlier one's, also if the object has forgotten its drops. Where neither is known to be newer, a claim takes the longer expiry, as from a late renewal.
 Any other mark keeps its own and is named, with exit code 1, unless downtime since the backup explains the difference.
 
-**Cost.** An outage before the later backup can get unchanged timed marks named. A claim that its holder has added again with a shorter life can get the longer one back.
+**Cost.** An outage before the later backup can get unchanged timed marks named, as an independent try confirmed. That case is expected to fail. A claim that its holder has added again with a shorter life can get the longer one back.
 
 **Test.** `RestoredExpiriesTest`.

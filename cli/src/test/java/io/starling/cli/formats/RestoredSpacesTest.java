@@ -131,11 +131,14 @@ class RestoredSpacesTest {
     }
 
     @Test
-    void beforeTheUpgradeItsOwnClusterStillTellsTheNextSpace() throws Exception {
+    void beforeTheUpgradeARestoreThatMadeItsSpaceAgainCanBeRepeated() throws Exception {
         try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
             makeWith(node, "former");
             save(node, "backup");
-            assertThat(idsOfNextSpaceAfterRestore(node)).containsExactly("next");
+            node.client.spaces().delete("rides").join();
+
+            assertThat(restore(node, "backup")).isZero();
+            assertThat(restore(node, "backup")).isZero();
         }
     }
 

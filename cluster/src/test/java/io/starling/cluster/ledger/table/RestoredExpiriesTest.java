@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup has a mark that the table has too, but with another expiry. */
 class RestoredExpiriesTest {
@@ -65,6 +66,19 @@ class RestoredExpiriesTest {
 
         assertThat(second.restore(backup)).isEmpty();
         assertThat(expiries(second)).isNotEqualTo(expiries(first));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "wrong-35: a backup does not say by how much outages have prolonged its marks",
+            withExceptions = AssertionError.class)
+    void anOutageOfTheOtherClusterIsNoDispute() {
+        first.write(REPORT + 1, add("", 45));
+        second.restore(first.backup());
+        second.write(REPORT + 2);
+        second.steps.take(second.steps.after(500).setDownMicros(400).build(), List.of(), List.of());
+
+        assertThat(first.restore(second.backup())).isEmpty();
     }
 
     private static Map<String, Long> expiries(BackedUpTable table) {
