@@ -59,6 +59,13 @@ public final class Speakers {
         boolean isAwaited(long nowNanos) {
             return !word.getLast() && nowNanos - heardNanos < SILENCE_NANOS;
         }
+
+        /** Sockets that were overdue at its last word count like the failures that it has told of. */
+        boolean leftWritesUnread(long nowNanos) {
+            return !word.getLast()
+                    && word.getAgeNanos() >= TicketBook.GRACE_NANOS
+                    && nowNanos - arrivedNanos < TicketBook.LAPSE_NANOS;
+        }
     }
 
     private final Map<Speaking, Speaker> speakers = new LinkedHashMap<>();
@@ -179,7 +186,7 @@ public final class Speakers {
     private static void add(Speaker speaker, ClearNotice.Builder notice, ClearCommit.Builder commit, long nowNanos) {
         boolean awaited = speaker.isAwaited(nowNanos);
         long wordAgeNanos = speaker.ageNanos(notice.getTime(), nowNanos);
-        long ageNanos = awaited ? wordAgeNanos + speaker.word.getAgeNanos() : 0;
+        long ageNanos = awaited || speaker.leftWritesUnread(nowNanos) ? wordAgeNanos + speaker.word.getAgeNanos() : 0;
         notice.setAgeNanos(Math.max(notice.getAgeNanos(), ageNanos));
         speaker.failing = false;
         Word.Builder kept = null;

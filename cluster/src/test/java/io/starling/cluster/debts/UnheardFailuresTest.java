@@ -197,8 +197,21 @@ class UnheardFailuresTest {
 
     @Test
     @ExpectedToFail(
-            value = "late-3: a node that stalls looks dead, and what it has said of its unread sockets is forgotten",
+            value = "late-3: a node that stalls before its sockets are overdue looks dead",
             withExceptions = AssertionError.class)
+    void unreadSocketsCountThoughTheirNodeStallsAtOnce() {
+        var senders = new Senders(5);
+        WritePort port = senders.nodes.ports(senders.victim).writes();
+        long readNanos = port.nanos();
+        port.attach(() -> readNanos);
+
+        senders.world.node(senders.victim).pause();
+        senders.run(600);
+
+        assertThat(senders.run(1000)).containsOnly(true);
+    }
+
+    @Test
     void unreadSocketsGoOnCountingWhileTheirNodeStalls() {
         var senders = new Senders(5);
         WritePort port = senders.nodes.ports(senders.victim).writes();
@@ -210,6 +223,8 @@ class UnheardFailuresTest {
         senders.world.node(senders.victim).pause();
 
         assertThat(senders.run(1000)).containsOnly(true);
+        senders.run(10_000);
+        assertThat(senders.run(200)).containsOnly(false);
     }
 
     @Test
