@@ -156,6 +156,18 @@ class RestoredSpacesTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "wrong-34: level 5 cannot tell the next space from one that a restore has made",
+            withExceptions = AssertionError.class)
+    void beforeTheUpgradeItsOwnClusterStillTellsTheNextSpace() throws Exception {
+        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
+            makeWith(node, "former");
+            save(node, "backup");
+            assertThat(idsOfNextSpaceAfterRestore(node)).containsExactly("next");
+        }
+    }
+
     private List<String> idsOfNextSpaceAfterRestore(FixtureNode node) throws InterruptedException {
         node.client.spaces().delete("rides").join();
         makeWith(node, "next");
