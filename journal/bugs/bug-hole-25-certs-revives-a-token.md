@@ -19,3 +19,8 @@ The check only searched the files for the token's text, so a line that nodes ski
 `anAddedNodeGrantsATokenWhatAllOthersDo` and `aFolderThatWasMadeBeforehandGetsNoRevokedToken` fail without it.
 
 **Its cost.** A token that was made in an earlier run than a new file, but after the other files, looks revoked. So deleting the files one by one no longer replaces a token: edit them.
+
+## What this fix broke
+
+The independent test of this fix, run by a model, replaced a token by deleting one node's file after another. The new token looked revoked, since the other files lacked it.
+The folder does not record which of the two happened, so the safe reading stays. `CertsCommandTest.norIsItInALaterRun` is expected to fail.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CertsCommandTest {
     @TempDir
@@ -133,6 +134,21 @@ class CertsCommandTest {
         assertThat(folder.resolve("b/tokens"))
                 .content()
                 .contains("read,write " + Files.readString(folder.resolve("write.token")));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hole-25: a token that is newer than the other files looks revoked",
+            withExceptions = AssertionError.class)
+    void norIsItInALaterRun() throws Exception {
+        certs("a", "b");
+        Files.delete(folder.resolve("write.token"));
+        certs("a", "b");
+        Files.delete(folder.resolve("a/tokens"));
+
+        certs("a");
+
+        assertThat(folder.resolve("a/tokens")).content().contains(Files.readString(folder.resolve("write.token")));
     }
 
     private void certs(String... nodes) throws Exception {

@@ -150,6 +150,20 @@ class TimeOrderTest {
         assertThat(take()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "loss-8: a new group merges until it has caught up, however long that takes",
+            withExceptions = AssertionError.class)
+    void aSilentPartitionHoldsUpANewGroupForSixMinutesAtMost() {
+        catchUpAsANewGroupAndRestart();
+        take();
+        nowNanos += 2 * Growth.PRODUCERS_LEARN_NANOS;
+        take();
+        fetch(ADDED, 1);
+
+        assertThat(take()).containsExactly(1L);
+    }
+
     private void catchUpAsANewGroupAndRestart() {
         growth = new Growth(2, List.of());
         take();
