@@ -65,6 +65,7 @@ The independent test of clients and connectors, run by a model, grew a topic bef
 Each process now goes on merging its own partitions until it has caught up after six minutes, and the commits pass that on. All 300 visits were then recorded. The test is `TimeOrderTest.aNewGroupMergesAfterItHasCaughtUpUntilProducersKnowOfAnEarlierGrowth`.
 
 **Cost.** Every new group pays for the merge during those minutes. The independent test of this fix, run by a model, showed that one open transaction or offline partition then holds up all others.
+With a transaction every 100 ms, results were stale for 19, 65 and 100% of that time at round trips of 40, 60 and 80 ms to the broker. With 0.6.0 they never were.
 The fix stays, since that loses nothing. Ending the merge by the clock alone would reorder a backlog that spans the sixth minute. `aSilentPartitionHoldsUpANewGroupForSixMinutesAtMost` is expected to fail.
 
 **Left.** Its processes do not wait for each other then, which `meanwhileItsProcessesKeepStep` shows as an expected failure. That would limit every new group to twice its producers' pace, and was not tried.
