@@ -19,3 +19,13 @@ The same runs were repeated on d4492455, after the fixes of crashes, holes and h
 | Seconds of CPU that the host withheld | 3, 1, 1 | 0, 2, 1 |
 
 Again nothing was stale or wrong. These differences lie within those between runs.
+
+The last runs were on 7de3450c, which has all the release's fixes.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| p99 of freshness, in ms | 39.4, 38.4, 42.6 | 50.0, 42.2, 40.4 |
+| The servers' cores | 11.0, 9.9, 10.3 | 11.8, 10.2, 10.8 |
+| Seconds of CPU that the host withheld | 2, 1, 5 | 80, 21, 1 |
+
+Nothing was stale or wrong. The fixes took about half a core more in each pair. The slowest run is also the one that the host disturbed most.

@@ -12,3 +12,8 @@ And `RepliedCall` failed a stream at once when its space was deleted.
 **Cost.** A stop with open writes takes 0.2 s longer. If the cluster does not answer it takes up to 5 s, within `--stop-within`.
 
 **Tests.** `PartingsTest.aCleanStopAnswersTheWritesThatItHasTaken`, and the last two cases of `UnhandedWritesTest`. All fail without the fix.
+
+## What is left
+
+The last recorded check, run by a model, saw writes apply without a reply in six of six stops, if each write had a new connection. With kept connections it saw none.
+By its reading, `ApiServer.close` answers the open writes while the port still accepts. No fix was tried, and no test shows it.
