@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
   <artifactId>starling-benchmarks</artifactId>
   <description>Plays the bench's city against Redis, and times the index, the client and layouts alone. It is not part of the package.</description>

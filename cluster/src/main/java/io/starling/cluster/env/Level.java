@@ -14,7 +14,10 @@ public final class Level {
     /** Of release 0.7.0. */
     public static final int SIX = 6;
 
-    private static final int NEWEST = 6;
+    /** Of release 0.8.0. */
+    public static final int SEVEN = 7;
+
+    private static final int NEWEST = SEVEN;
 
     private final String release;
     private final int newest;
