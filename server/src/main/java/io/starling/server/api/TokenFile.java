@@ -29,6 +29,7 @@ final class TokenFile {
     private static final long STILL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Path file;
+    private final MountSource source;
     private final LongSupplier clock;
     private volatile TokenLines inForce;
     private volatile int version;
@@ -42,9 +43,14 @@ final class TokenFile {
 
     /** Throws {@link BadInput} for a bad line. */
     TokenFile(Path file, LongSupplier clock) throws IOException {
+        this(file, MountSource.OWN_MOUNTS, clock);
+    }
+
+    TokenFile(Path file, Path mounts, LongSupplier clock) throws IOException {
         this.file = file;
         this.clock = clock;
-        seen = TokenLines.read(file);
+        source = new MountSource(file, mounts);
+        seen = read();
         inForce = seen;
         lookedNanos = clock.getAsLong();
         faultsChangedNanos = lookedNanos;
@@ -84,7 +90,7 @@ final class TokenFile {
         Optional<String> before = currentComplaint();
         Optional<String> failed = Optional.empty();
         try {
-            follow(TokenLines.read(file));
+            follow(read());
         } catch (NoSuchFileException | AccessDeniedException withdrawn) {
             follow(new TokenLines(Map.of(), List.of(cannotRead(withdrawn))));
         } catch (IOException failure) {
@@ -95,6 +101,15 @@ final class TokenFile {
         if (!currentComplaint().equals(before)) {
             currentComplaint().ifPresent(words -> LOG.warn("This node {}", words));
         }
+    }
+
+    private TokenLines read() throws IOException {
+        if (!source.isGone()) {
+            return TokenLines.read(file);
+        }
+        String fault = file + " is mounted from a file or folder that has been replaced or deleted since. Restart the"
+                + " container. To change tokens without that, mount their folder, and replace only the file";
+        return new TokenLines(Map.of(), List.of(fault));
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only this method writes it.

@@ -12,6 +12,7 @@ import io.starling.server.net.Mtu;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +114,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
 
     @Override
     public Optional<Uptime> uptime() {
-        return MachineUptime.read();
+        return MachineUptime.read(Path.of("/proc"));
     }
 
     @Override

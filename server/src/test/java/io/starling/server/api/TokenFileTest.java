@@ -1,6 +1,7 @@
 package io.starling.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.server.api.guard.Grants;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenFileTest {
@@ -92,6 +95,48 @@ class TokenFileTest {
         }
 
         assertThat(acceptedAfter(0)).containsExactly(KEPT);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/my tokens, /srv/tls/tokens, /srv/tls/tokens//deleted",
+        "/my tokens, /srv/tls/tokens, /srv/tls/tokens~",
+        "'', /srv/tls, /srv/tls.old"
+    })
+    void aFileWhoseMountHasLostItsSourceHasNoTokens(String mounted, String source, String later) throws IOException {
+        file = Files.move(file, file.resolveSibling("my tokens"));
+        tokens = new TokenFile(file, mount(mounted, source), () -> nanos);
+        assertThat(acceptedAfter(1500)).containsExactly(KEPT, LEAKED);
+
+        mount(mounted, later);
+        assertThat(acceptedAfter(1500)).isEmpty();
+        assertThat(tokens.complaint().orElseThrow()).contains("accepts no token", "Restart the container");
+
+        mount(mounted, source);
+        assertThat(acceptedAfter(1500)).containsExactly(KEPT, LEAKED);
+    }
+
+    @Test
+    void aNodeDoesNotStartWithSuchAFile() throws IOException {
+        Path mounts = mount("/tokens", "/srv/tls/tokens//deleted");
+
+        assertThatThrownBy(() -> new TokenFile(file, mounts, () -> nanos)).hasMessageContaining("replaced or deleted");
+    }
+
+    @Test
+    void otherMountsDoNotMatter() throws IOException {
+        tokens = new TokenFile(file, mount("/token", "/srv/tls/token//deleted"), () -> nanos);
+
+        assertThat(acceptedAfter(1500)).containsExactly(KEPT, LEAKED);
+    }
+
+    /** Writes a table that has a mount at or in the file's folder. */
+    private Path mount(String within, String source) throws IOException {
+        String point = (file.toRealPath().getParent() + within).replace(" ", "\\040");
+        return Files.writeString(
+                file.resolveSibling("mountinfo"),
+                "20 1 0:30 / / rw - overlay overlay rw\n21 20 8:1 %s %s rw - ext4 /dev/sda1 rw\n"
+                        .formatted(source, point));
     }
 
     private List<String> acceptedAfter(int ms) {
