@@ -87,3 +87,6 @@ A space has had all those of its own backups. For any other backup it says that 
 The only put that replaces nothing has version 0, and would let every late put rewind the fence. To send none would leave a recovered cluster without its fences.
 
 **Tests.** `RestoresTest.beforeTheUpgradeNoDeletionEndsAFenceThatIsPutMeanwhile` failed without the fix. Its twin for a put is expected to fail.
+
+**In 0.8.0** no node runs at level 5, so the command's second way to send fences is deleted. It refuses a running cluster below level 6 before it writes anything.
+`RestoresTest.noFenceReplacesOneThatIsPutDuringARestore` and `TargetTest` replace both tests.

@@ -127,9 +127,6 @@ public final class EndedSpaces {
      * @param wasCopied whether the file's cluster has taken in a backup that had the present space
      */
     private boolean mayBeAnother(Space present, SavedSpace saved, boolean wasCopied) {
-        if (!target.ordersBackups() && present.getMade() > saved.id.getSnapshot()) {
-            return false; // An earlier run may have made it, and level 5 keeps no trace of that.
-        }
         Descent here = descentOf(present);
         Descent there = Descent.of(saved);
         return !here.continues(there)

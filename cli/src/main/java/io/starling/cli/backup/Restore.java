@@ -75,9 +75,6 @@ public final class Restore {
         LACKING_SPACE(
                 "Kept the space %s: it is from an earlier backup, and this one lacks it, so it may have been deleted",
                 "Where the file lacks a space, delete that if it has ended. For a backup of default alone, give --space default."),
-        DELETIONS(
-                "Left out the deletions of fences in the space %s, so a late put or an older backup can revive those",
-                "To restore the deletions of fences, run `starling upgrade` and then this again."),
         DOUBTFUL_AGE(
                 "Restored %s, which may or may not have expired: the backup's cluster disagreed with its clocks",
                 "Where a backup's cluster disagreed with its clocks, all ages may be off by that gap. Have the objects report again."),
@@ -161,7 +158,7 @@ public final class Restore {
     }
 
     private Report writeAll(Consumer<String> progress) throws IOException {
-        Outcome standing = target.ordersBackups() ? askStanding() : Outcome.UNKNOWN;
+        Outcome standing = askStanding();
         boolean beforeRecovery = standing == Outcome.DUPLICATE && !target.wrote(saved.id);
         // Fences come first, so that the objects' visits find them.
         FenceLoad fences = writeFences(standing, progress);
@@ -180,9 +177,7 @@ public final class Restore {
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
-        if (target.ordersBackups()
-                && leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)
-                && (conclude() || beforeRecovery)) {
+        if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID) && (conclude() || beforeRecovery)) {
             nameLacking(beforeRecovery);
         }
         if (!toInsistOn.isEmpty()) {
@@ -207,10 +202,7 @@ public final class Restore {
                 .setRevive(overruled.contains(Cause.FORGOTTEN))
                 .setOwn(own)
                 .setOutdated(standing == Outcome.CONFLICT || (old && (own || !target.isEmpty())));
-        var fences = new RestoredFences(client.fences(), restore.build(), leftOut::add);
-        return target.ordersBackups()
-                ? fences.write(saved.fences, progress)
-                : fences.writeByVersions(saved.fences, target.space.getName(), progress);
+        return new RestoredFences(client.fences(), restore.build(), leftOut::add).write(saved.fences, progress);
     }
 
     /** See {@code Forget.asks}. */

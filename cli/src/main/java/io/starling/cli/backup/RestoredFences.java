@@ -87,37 +87,6 @@ final class RestoredFences {
         return deletions;
     }
 
-    /**
-     * Below level 6 the cluster goes by versions alone. So no put is sent that would change a live fence, and no deletion at all,
-     * since its name may be put at any moment.
-     */
-    FenceLoad writeByVersions(List<ExportPart> parts, String space, Consumer<String> progress) throws IOException {
-        var load = new FenceLoad(fences, this::name);
-        boolean lacksDeletions = false;
-        for (ExportPart part : parts) {
-            List<FenceOp> harmless = new ArrayList<>();
-            for (FenceOp op : BackupFile.fences(part)) {
-                Long present = live.get(FenceRules.name(op));
-                long version =
-                        op.hasPut() ? op.getPut().getVersion() : op.getDelete().getVersion();
-                if (present == null
-                        ? op.hasPut() && restore.getOutdated() && !restore.getRevive()
-                        : present < version) {
-                    name(op, FenceResult.getDefaultInstance());
-                } else if (op.hasPut()) {
-                    harmless.add(op);
-                } else {
-                    lacksDeletions |= present == null && !restore.getOwn();
-                }
-            }
-            load.send(harmless, progress);
-        }
-        if (lacksDeletions) {
-            leftOut.accept(new LeftOut(Cause.DELETIONS, space));
-        }
-        return load;
-    }
-
     private void name(FenceOp op, FenceResult result) {
         String name = FenceRules.name(op);
         if (result.getOutcome() == Outcome.INVALID) {

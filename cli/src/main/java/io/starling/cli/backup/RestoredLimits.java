@@ -24,21 +24,19 @@ public final class RestoredLimits {
 
     /** Comes before any data, so that a restore which fails leaves no limit looser than both the space's and the file's. */
     public static void prepare(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
-        if (new Target(admin.status().join()).ordersBackups()) {
-            for (Decision each : decide(admin, all, backup)) {
-                if (each.choice == Choice.TAKE) {
-                    admin.spaces().put(meanwhile(each.present, each.saved)).join();
-                }
+        for (Decision each : decide(admin, all, backup)) {
+            if (each.choice == Choice.TAKE) {
+                admin.spaces().put(meanwhile(each.present, each.saved)).join();
             }
         }
     }
 
-    /** The same for a space that is absent. Below level 6, a repeat would take such limits for the operator's. */
+    /** The same for a space that is absent. */
     public static void make(StarlingClient admin, SavedSpace saved) {
         Space bare = Space.newBuilder().setName(saved.space.getName()).build();
-        boolean limited = SpaceRules.hasHadLimits(saved.space)
-                && new Target(admin.status().join()).ordersBackups();
-        admin.spaces().put(limited ? meanwhile(bare, saved.space) : bare).join();
+        admin.spaces()
+                .put(SpaceRules.hasHadLimits(saved.space) ? meanwhile(bare, saved.space) : bare)
+                .join();
     }
 
     /** The file's limits with the higher of the rates. They keep the present time, so {@link #put} still replaces them. */
@@ -76,7 +74,7 @@ public final class RestoredLimits {
             }
             long changed = saved.space.getLimitsChanged() != 0 ? saved.space.getLimitsChanged() : backup.snapshot();
             Space limits = SpaceRules.limitsOf(saved.space).toBuilder()
-                    .setRestoredFrom(target.ordersBackups() ? changed : 0)
+                    .setRestoredFrom(changed)
                     .build();
             decisions.add(new Decision(choose(present, saved.space, changed), present, limits));
         }

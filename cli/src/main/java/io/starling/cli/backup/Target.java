@@ -6,6 +6,7 @@ import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Space;
 import io.starling.cluster.env.Level;
+import io.starling.model.BadInput;
 import io.starling.model.SpaceRules;
 import java.nio.charset.StandardCharsets;
 
@@ -22,6 +23,11 @@ final class Target {
     final RateLimiter pace;
 
     Target(ClusterStatus status) {
+        if (status.getLevel() < Level.SIX) {
+            throw BadInput.of(
+                    "The cluster is at level %d, and a restore needs level %d. Upgrade it first, or restore into a new cluster",
+                    status.getLevel(), Level.SIX);
+        }
         this.status = status;
         space = status.getSpacesList().stream()
                 .filter(each -> status.getSpacesCount() == 1 || each.getName().equals(SpaceRules.DEFAULT))
@@ -60,9 +66,5 @@ final class Target {
                 ? space.getUse().getIds() + space.getUse().getFences() == 0
                 : status.getFences().getFences() == 0
                         && status.getShardsList().stream().allMatch(shard -> shard.getIds() == 0);
-    }
-
-    boolean ordersBackups() {
-        return status.getLevel() >= Level.SIX;
     }
 }

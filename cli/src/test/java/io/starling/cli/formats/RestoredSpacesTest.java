@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Backups from before and after a space was deleted. */
@@ -131,8 +130,8 @@ class RestoredSpacesTest {
     }
 
     @Test
-    void beforeTheUpgradeARestoreThatMadeItsSpaceAgainCanBeRepeated() throws Exception {
-        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
+    void aRestoreThatMadeItsSpaceAgainCanBeRepeated() throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
             makeWith(node, "former");
             save(node, "backup");
             node.client.spaces().delete("rides").join();
@@ -140,39 +139,6 @@ class RestoredSpacesTest {
             assertThat(restore(node, "backup")).isZero();
             assertThat(restore(node, "backup")).isZero();
         }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "wrong-34: level 5 records neither that a space was made again, nor its backups",
-            withExceptions = AssertionError.class)
-    void beforeTheUpgradeAnotherClusterTellsTheNextSpace() throws Exception {
-        try (var first = new FixtureNode(folder.resolve("first"));
-                var second = FixtureNode.atLevelFive(folder.resolve("second"))) {
-            makeWith(first, "former");
-            save(first, "backup");
-            restore(second, "backup");
-            assertThat(idsOfNextSpaceAfterRestore(second)).containsExactly("next");
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "wrong-34: level 5 cannot tell the next space from one that a restore has made",
-            withExceptions = AssertionError.class)
-    void beforeTheUpgradeItsOwnClusterStillTellsTheNextSpace() throws Exception {
-        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
-            makeWith(node, "former");
-            save(node, "backup");
-            assertThat(idsOfNextSpaceAfterRestore(node)).containsExactly("next");
-        }
-    }
-
-    private List<String> idsOfNextSpaceAfterRestore(FixtureNode node) throws InterruptedException {
-        node.client.spaces().delete("rides").join();
-        makeWith(node, "next");
-        restore(node, "backup");
-        return ids(node);
     }
 
     private static void makeWith(FixtureNode node, String id) {

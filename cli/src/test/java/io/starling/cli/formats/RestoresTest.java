@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Backups of real nodes, restored as by the command. */
@@ -140,22 +139,13 @@ class RestoresTest {
     }
 
     @Test
-    void beforeTheUpgradeNoDeletionEndsAFenceThatIsPutMeanwhile() throws Exception {
-        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
-            List<LeftOut> leftOut = restoreBesideAPut(node, tollsDeletion());
+    void noFenceReplacesOneThatIsPutDuringARestore() throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            List<LeftOut> leftOut = restoreBesideAPut(
+                    node, withFences(0, TOLL.toBuilder().setVersion(2).build()));
 
             assertThat(node.client.fences().get(TOLL.getName()).join()).contains(TOLL);
-            assertThat(leftOut).containsExactly(new LeftOut(Cause.DELETIONS, SpaceRules.DEFAULT));
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "loss-6: a put has no condition below level 6", withExceptions = AssertionError.class)
-    void beforeTheUpgradeNoFenceReplacesOneThatIsPutMeanwhile() throws Exception {
-        try (var node = FixtureNode.atLevelFive(folder.resolve("node"))) {
-            restoreBesideAPut(node, withFences(0, TOLL.toBuilder().setVersion(2).build()));
-
-            assertThat(node.client.fences().get(TOLL.getName()).join()).contains(TOLL);
+            assertThat(leftOut).extracting(LeftOut::id).containsExactly(TOLL.getName());
         }
     }
 
