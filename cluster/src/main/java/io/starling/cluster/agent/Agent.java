@@ -28,7 +28,6 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.NodeRemains;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
-import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Seat;
 import io.starling.model.ClusterId;
 import java.util.List;
@@ -189,7 +188,7 @@ public final class Agent implements Actor {
             return;
         }
         acquaintances.onHeard(from.node());
-        if (message.hasWords() || message.hasDebts()) {
+        if (message.hasWords() || message.hasSieve()) {
             onTestimony(from, message);
             return;
         }
@@ -237,9 +236,9 @@ public final class Agent implements Actor {
         } else if (message.hasWords()) {
             message.getWords().getWordsList().forEach(word -> witness.onWord(from, word, time.micros(env.nanos())));
         } else if (from.slot() == Address.WRITES) {
-            herald.ifPresent(own -> own.ask(message.getDebts()));
+            herald.ifPresent(own -> own.ask(message.getSieve()));
         } else {
-            witness.onDebts(message.getDebts(), view.get());
+            witness.onSieve(message.getSieve(), view.get());
         }
     }
 
@@ -253,12 +252,6 @@ public final class Agent implements Actor {
         if (affiliation.stored() == 0 && next.getCluster() != 0) {
             env.level().checkRunsAt(next.getLevel());
             env.level().raiseTo(next.getLevel());
-        }
-        if (next.getTerm() != poll.getTerm()) {
-            var report = Report.newBuilder().setLeader(from);
-            env.send(
-                    new Address(settings.name(), Address.WRITES),
-                    Envelope.newBuilder().setReport(report).build());
         }
         poll = next.toBuilder().clearView().build();
         reach.onPoll(next);

@@ -84,8 +84,8 @@ public final class Ledger implements Actor {
             open.onSteps(from, message.getCuts());
         } else if (message.hasRescue()) {
             open.onRescue(message.getRescue());
-        } else if (message.hasDebts()) {
-            open.onDebts(from, message.getDebts());
+        } else if (message.hasSieve()) {
+            open.onSieve(from, message.getSieve());
         } else if (message.hasView()) {
             open.onView(message.getView());
         }

@@ -11,7 +11,6 @@ import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.CutMessage;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
@@ -19,6 +18,7 @@ import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.SieveMessage;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.View;
 import java.util.ArrayList;
@@ -161,8 +161,8 @@ final class OpenLedger {
         }
     }
 
-    void onDebts(Address from, DebtMessage question) {
-        env.send(from, DebtChecks.answer(question, copies, fences.spaces));
+    void onSieve(Address from, SieveMessage question) {
+        env.send(from, SieveAnswers.answer(question, copies, fences.spaces));
     }
 
     void onRescue(RescueMessage ask) {

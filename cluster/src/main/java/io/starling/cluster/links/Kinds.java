@@ -14,7 +14,7 @@ public final class Kinds {
             case REGION -> message.getRegion().hasOrders() ? "orders" : "results";
             case BUNDLE -> "relayed";
             case CUTS, CONSENSUS -> "cuts";
-            case DEBTS, WORDS -> "debts";
+            case SIEVE, WORDS -> "tickets";
             default -> "other";
         };
     }

@@ -60,7 +60,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final Env env;
     private final Account ofDefault;
     private final Timeline timeline;
-    private final UnauditedDebts unaudited;
+    private final OverdueWarnings warnings;
     private final ReadBarrier barrier;
     private final Mailbox mailbox;
     private final Hosts hosts;
@@ -94,7 +94,7 @@ public final class QueryGateway implements Actor, QueryPort {
         ofDefault = spaces.ofDefault;
         this.env = env;
         timeline = new Timeline(env, spaces);
-        unaudited = new UnauditedDebts(env, timeline);
+        warnings = new OverdueWarnings(env, timeline);
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);
         hosts = new Hosts(env, timeline);
@@ -154,7 +154,7 @@ public final class QueryGateway implements Actor, QueryPort {
             case VIEW -> onView(message.getView());
             case CUT -> onCut(message.getCut());
             case REPORT -> onReport(message.getReport());
-            case DEBTS -> newsDue |= unaudited.onWord(from, message);
+            case SIEVE -> newsDue |= warnings.onWord(from, message);
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {
                 if (message.getLedger().hasFences()) {
@@ -237,7 +237,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void onView(View view) {
         timeline.lease.onView(view);
-        unaudited.onView(view);
+        warnings.onView(view);
         hosts.onView(view, plans);
         follows.onView(view);
         fences.onView(view);

@@ -4,10 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.consensus.Lead;
 import io.starling.cluster.cuts.Lease;
-import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.sources.Watermarks;
@@ -20,7 +18,6 @@ import io.starling.cluster.wire.ClearNotice;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.NodeRecord;
@@ -29,9 +26,7 @@ import io.starling.cluster.wire.Steps;
 import io.starling.cluster.wire.Word;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +43,6 @@ final class Cutter {
 
     private static final long UNWATCHED_NANOS = MILLISECONDS.toNanos(100);
 
-    /** By then the nodes have handed it their debts, and it has checked those. */
-    private static final long NEW_NANOS = MILLISECONDS.toNanos(500);
     /** While some shard stores nothing, every step must be kept. Past this many, only changes are committed. */
     private static final int MOST_UNSTORED_STEPS = 3_000;
 
@@ -64,7 +57,6 @@ final class Cutter {
     private final LedgerDisks disks;
     private final GatewayLogs logs;
     private final Watermarks watermarks;
-    private final Audit audit;
     private final Speakers speakers;
     private final SealNews seals = new SealNews();
     private final ManagerLink manager;
@@ -80,14 +72,13 @@ final class Cutter {
     private long retryNanos;
     private long publishedNanos;
     private boolean committedAny;
-    private long firstPublishedNanos;
 
     private record Proposal(
             StateEntry entry,
             long previous,
             long majorityAgeNanos,
             Map<String, GatewayLogs.Asked> asked,
-            Optional<ClearNotice> clear) {}
+            ClearNotice clear) {}
 
     Cutter(
             Env env,
@@ -107,11 +98,9 @@ final class Cutter {
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random(), lostLeader, env.nanos());
         downtime = new DowntimeJudge(state, logs);
-        watermarks = new Watermarks(state, env.level());
+        watermarks = new Watermarks(state);
         timetable = new Timetable(env.nanos());
-        audit = new Audit(env, state, this::growthLimit, () -> timetable.wantBy(env.nanos()));
-        manager = new ManagerLink(
-                env, state, consensus, pulses, clock, logs, watermarks, () -> withDebtors(speakers.late()));
+        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, speakers::late);
         timer = new Timer(env, this::advance);
         electedNanos = env.nanos();
         publishedNanos = electedNanos;
@@ -121,11 +110,6 @@ final class Cutter {
     void stop() {
         timer.cancel();
         manager.stop();
-        audit.stop();
-    }
-
-    void onDebts(Address from, DebtMessage message) {
-        audit.onMessage(from, message);
     }
 
     /** A leader whose cuts have stopped may have been deposed. Without its echo, the node turns to the witnesses. */
@@ -140,10 +124,6 @@ final class Cutter {
         if (speakers.onWord(word, env.nanos())) {
             timetable.wantBy(env.nanos());
         }
-    }
-
-    private List<String> withDebtors(List<String> nodes) {
-        return audit.isAnyUnpaid() ? audit.debtors() : nodes;
     }
 
     void onMessage(Address from, CutMessage message) {
@@ -224,10 +204,6 @@ final class Cutter {
                 : timetable.deadlineNanos(idleNanos());
     }
 
-    private int growthLimit() {
-        return manager.advice().getGrowthLimit();
-    }
-
     private long idleNanos() {
         return logs.areWatched() || !committedAny ? WATCHED_NANOS : UNWATCHED_NANOS;
     }
@@ -249,8 +225,10 @@ final class Cutter {
         }
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
         long time = clock.plan(commit, nowNanos);
-        Optional<ClearNotice> clear = planClear(commit, time, nowNanos);
-        logs.plan(commit, time, withDebtors(List.of()), advice.getRoundNanos(), nowNanos);
+        ClearNotice clear = speakers.plan(state, advice.getSlowStandbysMap(), commit.getClearBuilder(), time, nowNanos)
+                .setPeriodNanos(idleNanos())
+                .build();
+        logs.plan(commit, time, advice.getRoundNanos(), nowNanos);
         long snapshot = downtime.plan(commit, time, advice.getTripNanos());
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
@@ -281,15 +259,6 @@ final class Cutter {
         consensus.propose(own.entry.toByteString());
     }
 
-    private Optional<ClearNotice> planClear(Commit.Builder commit, long time, long nowNanos) {
-        return env.level().current() < Level.SIX
-                ? Optional.empty()
-                : Optional.of(speakers.plan(
-                                state, manager.advice().getSlowStandbysMap(), commit.getClearBuilder(), time, nowNanos)
-                        .setPeriodNanos(idleNanos())
-                        .build());
-    }
-
     private void publish(Proposal own) {
         Invariant.check(
                 own.previous == previousSnapshot,
@@ -299,7 +268,6 @@ final class Cutter {
                 previousSnapshot);
         sendStep(); // First, since every result waits for it.
         long now = env.nanos();
-        firstPublishedNanos = committedAny ? firstPublishedNanos : now;
         Advice advice = manager.advice();
         CutNotice common = CutNotice.newBuilder()
                 .setNumber(state.number())
@@ -307,9 +275,7 @@ final class Cutter {
                 .setPrevious(own.previous)
                 .setMajorityAgeNanos(own.majorityAgeNanos)
                 .setSettled(state.commit().getSettled())
-                .setRefusing(audit.isAnyUnpaid())
-                .setDoubtNanos(logs.doubtNanos(now))
-                .setNewCutter(now - firstPublishedNanos < NEW_NANOS)
+                .setClear(own.clear)
                 .setAbsorbed(state.snapshot() - disks.lagMicros())
                 .setHostLag(advice.getHostLag())
                 .setRoundNanos(timetable.roundNanos())
@@ -320,12 +286,11 @@ final class Cutter {
         for (NodeRecord gateway : state.configuration().gateways()) {
             String node = Configuration.name(gateway);
             CutNotice.Builder notice = common.toBuilder().setTrailing(logs.keepsTrailing(node));
-            own.clear.ifPresent(notice::setClear);
             GatewayLogs.Asked asked = own.asked.get(node);
             // The cut may have admitted another process of that name, whose clock the beat was not on.
             if (asked != null && logs.hasHeardFrom(node)) {
                 notice.setAskedNanos(asked.sentNanos());
-                own.clear.ifPresent(clear -> notice.getClearBuilder().setAskedAgeNanos(asked.ageNanos()));
+                notice.getClearBuilder().setAskedAgeNanos(asked.ageNanos());
             }
             watermarks.describe(node, notice);
             WriterRecord log = logs.logOf(node);

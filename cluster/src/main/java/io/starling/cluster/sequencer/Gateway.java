@@ -56,16 +56,6 @@ final class Gateway {
         return Objects.requireNonNull(newest).nanos;
     }
 
-    /** By its newest beat. That of a sealed gateway counts too, unless it has fallen silent and so may be dead. */
-    long doubtNanos(WriterRecord log, long nowNanos) {
-        if (newest == null || newest.beat.getDoubtNanos() == 0) {
-            return 0;
-        }
-        // The proof of freshness waits for the beats of an open log, but moves on without those of a sealed one.
-        long unheardNanos = log.getSealed() ? nowNanos - newest.nanos : 0;
-        return unheardNanos < Progress.PATIENCE_NANOS ? newest.beat.getDoubtNanos() + unheardNanos : 0;
-    }
-
     void onBeat(Beat beat, long nowNanos) {
         hearing.reach(beat.getHeard(), nowNanos);
         if (newest == null || beat.getHeard() > newest.beat.getHeard()) {

@@ -119,16 +119,6 @@ final class GatewayLogs {
         return false;
     }
 
-    /** The age of the oldest write that a gateway has told of as missing. Pongs wait for it. */
-    long doubtNanos(long nowNanos) {
-        long most = 0;
-        for (WriterRecord log : state.commit().getWritersList()) {
-            Gateway gateway = gateways.get(log.getNode());
-            most = gateway == null ? most : Math.max(most, gateway.doubtNanos(log, nowNanos));
-        }
-        return most;
-    }
-
     boolean areWatched() {
         for (Gateway gateway : gateways.values()) {
             Beat beat = gateway.beat();
@@ -178,12 +168,8 @@ final class GatewayLogs {
         return null;
     }
 
-    /**
-     * Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission.
-     *
-     * @param debtors the nodes that make all spaces stale, as at level 5. A seal would keep nothing fresh beside another one.
-     */
-    void plan(Commit.Builder commit, long snapshot, List<String> debtors, long roundNanos, long nowNanos) {
+    /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
+    void plan(Commit.Builder commit, long snapshot, long roundNanos, long nowNanos) {
         compare(snapshot, roundNanos, nowNanos);
         long settled = state.snapshot();
         for (NodeRecord member : state.configuration().gateways()) {
@@ -203,8 +189,7 @@ final class GatewayLogs {
                 long length = mayGrow(log, gateway, snapshot)
                         ? disks.durableLength(log.getId(), log.getLength())
                         : log.getLength();
-                if ((gateway.hearing.trails() || gateway.storing.trails())
-                        && debtors.stream().allMatch(node::equals)) {
+                if (gateway.hearing.trails() || gateway.storing.trails()) {
                     LOG.info(
                             "Sealing the log of {}, which does not {}",
                             node,

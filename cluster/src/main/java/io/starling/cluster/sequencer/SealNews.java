@@ -2,10 +2,9 @@ package io.starling.cluster.sequencer;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.state.ClusterState;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.SieveMessage;
 import io.starling.cluster.wire.WriterRecord;
 import java.util.List;
 
@@ -19,15 +18,14 @@ final class SealNews {
         sealed = state.commit().getWritersList().stream()
                 .filter(WriterRecord::getSealed)
                 .toList();
-        int slot = env.level().current() >= Level.SIX ? Address.AGENT : Address.WRITES;
         for (WriterRecord log : sealed) {
             if (!before.contains(log)) {
                 Envelope message = Envelope.newBuilder()
-                        .setDebts(DebtMessage.newBuilder()
-                                .setDebtor(log.getNode())
+                        .setSieve(SieveMessage.newBuilder()
+                                .setAsker(log.getNode())
                                 .setSealed(log))
                         .build();
-                state.configuration().keepers().forEach(node -> env.send(new Address(node, slot), message));
+                state.configuration().keepers().forEach(node -> env.send(new Address(node, Address.AGENT), message));
             }
         }
     }

@@ -78,8 +78,6 @@ public final class Sequencer implements Actor {
             message.getWords().getWordsList().forEach(word -> onWord(from, word));
         } else if (cutter != null && message.hasCuts()) {
             cutter.onMessage(from, message.getCuts());
-        } else if (cutter != null && message.hasDebts()) {
-            cutter.onDebts(from, message.getDebts());
         } else if (cutter != null && message.hasLeader()) {
             cutter.onAdvice(message.getLeader());
         }

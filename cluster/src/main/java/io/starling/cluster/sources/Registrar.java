@@ -26,14 +26,10 @@ final class Registrar {
 
     private static final int MOST_REQUESTS = 16;
 
-    /** Whether every voter would store what orders bookmarks, requests and forgotten sources. */
-    final boolean keepsOrder;
-
     private final StateEntry.Builder entry;
     private SourceRegistry registry;
 
-    Registrar(SourceRegistry committed, StateEntry.Builder entry, boolean keepsOrder) {
-        this.keepsOrder = keepsOrder;
+    Registrar(SourceRegistry committed, StateEntry.Builder entry) {
         this.registry = committed;
         this.entry = entry;
     }
@@ -66,7 +62,7 @@ final class Registrar {
                 .setSince(begins ? entry.getSnapshot() : before.getSince())
                 .setParts(phase == Phase.REGISTERED ? Math.max(before.getParts(), parts) : 0);
         List<Long> endedBy = new ArrayList<>(before.getEndedByList());
-        if (keepsOrder && begins && request != 0) {
+        if (begins && request != 0) {
             endedBy.add(request);
         }
         change.addAllEndedBy(endedBy.subList(Math.max(0, endedBy.size() - MOST_REQUESTS), endedBy.size()));
@@ -81,9 +77,7 @@ final class Registrar {
             } else if (word.getSeen() != 0 || !stored.equals(bookmark.getValue())) {
                 bookmarks += stored.isEmpty() ? 1 : 0;
                 change.putBookmarks(part, bookmark.getValue());
-                if (keepsOrder) {
-                    change.putBookmarksSeen(part, seen != 0 ? seen : entry.getSnapshot() - 1);
-                }
+                change.putBookmarksSeen(part, seen != 0 ? seen : entry.getSnapshot() - 1);
             }
         }
         if (begins || change.getParts() != before.getParts() || change.getBookmarksCount() > 0) {
@@ -99,18 +93,18 @@ final class Registrar {
                 : word.getSnapshot() != 0 && word.getSnapshot() < storedSeen;
     }
 
-    /** Forgets retired sources, those that have been unchanged for longest first. From level 6 on, a space begins with its own. */
+    /** Forgets retired sources, those that have been unchanged for longest first. A space begins with its own. */
     private void makeRoom(String name, int size) {
         List<SourceRecord> others = new ArrayList<>(registry.all());
         others.removeIf(other -> other.getName().equals(name));
         others.sort(Comparator.comparing(SourceRecord::getPhase).thenComparing(Registrar::lastChange));
         List<SourceRecord> rivals = others.stream()
-                .filter(other -> !keepsOrder || SpacePrefix.spaceOf(other.getName()) == SpacePrefix.spaceOf(name))
+                .filter(other -> SpacePrefix.spaceOf(other.getName()) == SpacePrefix.spaceOf(name))
                 .toList();
         List<SourceRecord> gone = new ArrayList<>(surplus(name, size, rivals, 1));
         others.removeAll(gone);
         gone.addAll(surplus(name, size, others, Limits.SPACE_SHARES));
-        forget(gone, keepsOrder);
+        forget(gone, true);
     }
 
     /** Which of the others must go, so that the rest and this source fit into so many spaces' shares. */

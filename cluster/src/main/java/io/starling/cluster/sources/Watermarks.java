@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.Watermark;
 import io.starling.cluster.cuts.Snapshots;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
@@ -35,7 +34,6 @@ public final class Watermarks {
     private static final int MOST_BYTES_PER_CUT = 512 << 10;
 
     private final ClusterState state;
-    private final Level level;
     private final Map<Integer, UnnamedSource> unnamed = new TreeMap<>();
     private final Map<String, Parts> sources = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
@@ -53,8 +51,7 @@ public final class Watermarks {
         SourceNotice notice = SourceNotice.getDefaultInstance();
     }
 
-    public Watermarks(ClusterState state, Level level) {
-        this.level = level;
+    public Watermarks(ClusterState state) {
         this.state = state;
     }
 
@@ -75,7 +72,7 @@ public final class Watermarks {
             previousTermStart =
                     state.commit().hasSources() ? state.commit().getSources().getTermStart() : termStart;
         }
-        var registrar = new Registrar(state.sources(), entry, level.current() >= Level.SIX);
+        var registrar = new Registrar(state.sources(), entry);
         gateways.keySet().removeIf(node -> state.configuration().member(node) == null);
         int bytes = 0;
         for (Gateway gateway : gateways.values()) {
@@ -162,7 +159,7 @@ public final class Watermarks {
         } else if (word.getDeleted()) {
             registrar.forgetSpace(word.getSpace());
         }
-        VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot).setTakesSeen(registrar.keepsOrder);
+        VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot).setTakesSeen(true);
         for (Watermark watermark : word.getNamed().getWatermarksList()) {
             try {
                 take(watermark, registrar, reply);

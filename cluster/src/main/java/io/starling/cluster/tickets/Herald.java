@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Echo;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.SieveMessage;
 import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
 import io.starling.cluster.wire.WordMessage;
@@ -104,12 +104,12 @@ public final class Herald {
     }
 
     /** Has the node that answered last put the sieve's question to the copies. */
-    public void ask(DebtMessage question) {
+    public void ask(SieveMessage question) {
         if (!contact.isEmpty() && audience.takesWords()) {
             env.send(
                     new Address(contact, Address.AGENT),
                     Envelope.newBuilder()
-                            .setDebts(question.toBuilder().setDebtor(env.self().node()))
+                            .setSieve(question.toBuilder().setAsker(env.self().node()))
                             .build());
         }
     }
@@ -185,6 +185,8 @@ public final class Herald {
     public static void warnGateways(Env env) {
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
-                Envelope.newBuilder().setDebts(DebtMessage.getDefaultInstance()).build());
+                Envelope.newBuilder()
+                        .setSieve(SieveMessage.getDefaultInstance())
+                        .build());
     }
 }

@@ -4,14 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.tickets.TicketBook.Entry;
 import io.starling.cluster.tickets.TicketBook.Question;
-import io.starling.cluster.wire.Debt;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Unpaid;
+import io.starling.cluster.wire.MissingWrite;
+import io.starling.cluster.wire.SieveMessage;
+import io.starling.cluster.wire.SieveQuestion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
@@ -38,7 +35,7 @@ public final class Sieve {
     private static final int PROBES = 8;
 
     /** So asking speeds up only while most are found, and costs about as much as the refused writes did. */
-    public static final int ASKS_PER_FIND = 2;
+    private static final int ASKS_PER_FIND = 2;
 
     /** Each space has its own, so that writes which stay missing in one hold up no other. */
     private static final class Window {
@@ -78,28 +75,19 @@ public final class Sieve {
     /** It has a witness ask, for a node that reaches no copy. */
     private final Address agent;
 
-    /** At level 5 there may be no witness, so the leader's audit asks. */
-    private final Consumer<DebtMessage.Builder> audit;
-
     private final Map<String, Window> windows = new TreeMap<>();
     private final Map<Long, Asked> asked = new LinkedHashMap<>();
 
     /** For each way of asking, the number of its last find. The newest is asked first. */
     private final Map<Address, Long> finds = new HashMap<>();
 
-    private final Map<Address, DebtMessage.Builder> questions = new LinkedHashMap<>();
+    private final Map<Address, SieveMessage.Builder> questions = new LinkedHashMap<>();
     private long found;
     private long lastToken;
 
     /** @param copies gives the nodes that keep a shard */
-    public Sieve(
-            Env env,
-            Voice voice,
-            IntFunction<List<String>> copies,
-            IntSupplier growthLimit,
-            Consumer<DebtMessage.Builder> audit) {
+    public Sieve(Env env, Voice voice, IntFunction<List<String>> copies, IntSupplier growthLimit) {
         this.env = env;
-        this.audit = audit;
         this.voice = voice;
         this.copies = copies;
         this.growthLimit = growthLimit;
@@ -132,16 +120,16 @@ public final class Sieve {
     }
 
     /** Returns whether a ticket has closed. */
-    public boolean onFindings(Address from, DebtMessage findings) {
-        for (Unpaid unpaid : findings.getUnpaidList()) {
-            Asked each = asked.get(unpaid.getToken());
+    public boolean onFindings(Address from, SieveMessage findings) {
+        for (MissingWrite missing : findings.getMissingList()) {
+            Asked each = asked.get(missing.getToken());
             if (each != null && !from.node().equals(agent.node())) { // The node's own copy may be cut off with it.
                 each.answeredNanos = env.nanos();
             }
         }
         boolean closed = false;
         Map<Window, Integer> counts = new LinkedHashMap<>();
-        for (long token : findings.getPaidList()) {
+        for (long token : findings.getFoundList()) {
             Asked each = asked.get(token);
             if (each != null) {
                 forget(each);
@@ -162,9 +150,9 @@ public final class Sieve {
     }
 
     /** Sends a question, unless the link is full. */
-    static void put(Env env, Address to, DebtMessage.Builder question) {
+    static void put(Env env, Address to, SieveMessage.Builder question) {
         if (env.hasRoom(to, Traffic.LIVE)) {
-            env.send(to, Envelope.newBuilder().setDebts(question).build());
+            env.send(to, Envelope.newBuilder().setSieve(question).build());
         }
     }
 
@@ -206,39 +194,28 @@ public final class Sieve {
     private void probe(Asked about) {
         boolean isUnanswered = env.nanos() - about.answeredNanos >= 2 * TICK_NANOS;
         waysFor(about).stream()
-                .filter(way -> isUnanswered || isAudited() || !way.equals(agent))
+                .filter(way -> isUnanswered || !way.equals(agent))
                 .forEach(way -> ask(way, about));
     }
 
     private void askTheBest(Asked about) {
-        waysFor(about).stream().max(Comparator.comparing(this::rank)).ifPresent(way -> ask(way, about));
-    }
-
-    /** The audit asks all copies, and a ticket that it gets has no time for a second way. */
-    private long rank(Address way) {
-        return isAudited() && way.equals(agent) ? Long.MAX_VALUE : finds.getOrDefault(way, 0L);
+        waysFor(about).stream()
+                .max(Comparator.comparing(way -> finds.getOrDefault(way, 0L)))
+                .ifPresent(way -> ask(way, about));
     }
 
     private List<Address> waysFor(Asked about) {
         List<Address> ways = new ArrayList<>();
         copies.apply(about.question.write().shard()).forEach(node -> ways.add(new Address(node, Address.LEDGER)));
-        Entry ticket = about.question.ticket();
-        // What an audit finds missing makes all spaces stale at once.
-        if (!isAudited() || (ticket.ageNanos() >= TicketBook.GRACE_NANOS && !ticket.isLimited())) {
-            ways.add(agent);
-        }
+        ways.add(agent);
         return ways;
-    }
-
-    private boolean isAudited() {
-        return env.level().current() < Level.SIX;
     }
 
     private void ask(Address way, Asked about) {
         about.askedNanos = env.nanos();
         questions
-                .computeIfAbsent(way, unused -> DebtMessage.newBuilder().setGrowthLimit(growthLimit.getAsInt()))
-                .addDebts(Debt.newBuilder()
+                .computeIfAbsent(way, unused -> SieveMessage.newBuilder().setGrowthLimit(growthLimit.getAsInt()))
+                .addQuestions(SieveQuestion.newBuilder()
                         .setToken(about.token)
                         .setShard(about.question.write().shard())
                         .setRow(about.question.write().row())
@@ -247,9 +224,6 @@ public final class Sieve {
     }
 
     private void flush() {
-        if (isAudited() && questions.containsKey(agent)) {
-            audit.accept(questions.get(agent).clone());
-        }
         questions.forEach((way, question) -> put(env, way, question));
         questions.clear();
     }

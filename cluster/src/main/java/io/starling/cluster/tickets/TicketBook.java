@@ -62,7 +62,7 @@ public final class TicketBook {
 
         long bytes;
         long usedNanos;
-        volatile long limitedUntilNanos;
+        long limitedUntilNanos;
     }
 
     /** A ticket, as in {@link io.starling.cluster.port.Tickets}. */
@@ -73,7 +73,7 @@ public final class TicketBook {
         private long lapseNanos;
         private volatile boolean failed;
         private volatile boolean closed;
-        private @Nullable OwedRows rows;
+        private @Nullable FailedRows rows;
         private int charged;
 
         private Entry(Page page, long triedNanos) {
@@ -91,30 +91,21 @@ public final class TicketBook {
         }
 
         /** Takes all its writes that may be missing. */
-        public void fail(List<Owed> writes, long untilNanos) {
-            TicketBook.this.fail(this, new OwedRows(writes), untilNanos);
+        public void fail(List<FailedRow> writes, long untilNanos) {
+            TicketBook.this.fail(this, new FailedRows(writes), untilNanos);
         }
 
         public boolean hasFailed() {
             return failed;
         }
 
-        public long ageNanos() {
-            return env.nanos() - triedNanos;
-        }
-
         public boolean isClosed() {
             return closed;
-        }
-
-        /** Whether its space's own limits have lately refused writes. */
-        boolean isLimited() {
-            return page.limitedUntilNanos - env.nanos() > 0;
         }
     }
 
     /** A write that the ledger should be asked about. */
-    record Question(Entry ticket, Owed write) {}
+    record Question(Entry ticket, FailedRow write) {}
 
     public TicketBook(Env env) {
         this.env = env;
@@ -232,7 +223,7 @@ public final class TicketBook {
         return 4 * (page.bytes + size) <= 3 * (mostBytes - bytes + page.bytes);
     }
 
-    private synchronized void fail(Entry ticket, @Nullable OwedRows rows, long lapseNanos) {
+    private synchronized void fail(Entry ticket, @Nullable FailedRows rows, long lapseNanos) {
         Page page = ticket.page;
         int size = OVERHEAD_BYTES + (rows == null ? 0 : rows.bytes());
         if (ticket.closed || ticket.failed) {

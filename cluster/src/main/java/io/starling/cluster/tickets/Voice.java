@@ -50,11 +50,6 @@ public final class Voice {
         return word.build();
     }
 
-    /** Whether the leader has heard a beat of late. */
-    public boolean isEchoed() {
-        return env.nanos() - echoedUntilNanos < TicketBook.GRACE_NANOS;
-    }
-
     /** The beat that answers this cut is echoed by the next. */
     public void onNotice(CutNotice notice) {
         clock.onTold(Math.max(notice.getSnapshot(), notice.getClear().getTime()), env.nanos());

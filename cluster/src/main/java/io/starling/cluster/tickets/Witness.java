@@ -4,10 +4,10 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.wire.Debt;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Echo;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.SieveMessage;
+import io.starling.cluster.wire.SieveQuestion;
 import io.starling.cluster.wire.View;
 import io.starling.cluster.wire.Word;
 import io.starling.cluster.wire.WordMessage;
@@ -40,22 +40,22 @@ public final class Witness {
     }
 
     /** Takes another node's questions to the copies, and takes it their findings or the news of its seal. */
-    public void onDebts(DebtMessage message, View view) {
-        Map<String, DebtMessage.Builder> questions = new TreeMap<>();
-        for (Debt debt : message.getDebtsList()) {
-            if (debt.getShard() < view.getShardsCount()) {
-                for (String node : view.getShards(debt.getShard()).getReplicasList()) {
+    public void onSieve(SieveMessage message, View view) {
+        Map<String, SieveMessage.Builder> questions = new TreeMap<>();
+        for (SieveQuestion asked : message.getQuestionsList()) {
+            if (asked.getShard() < view.getShardsCount()) {
+                for (String node : view.getShards(asked.getShard()).getReplicasList()) {
                     questions
-                            .computeIfAbsent(node, copy -> message.toBuilder().clearDebts())
-                            .addDebts(debt);
+                            .computeIfAbsent(node, copy -> message.toBuilder().clearQuestions())
+                            .addQuestions(asked);
                 }
             }
         }
         questions.forEach((node, question) -> Sieve.put(env, new Address(node, Address.LEDGER), question));
-        if (message.getDebtsCount() == 0) {
+        if (message.getQuestionsCount() == 0) {
             env.send(
-                    new Address(message.getDebtor(), Address.WRITES),
-                    Envelope.newBuilder().setDebts(message).build());
+                    new Address(message.getAsker(), Address.WRITES),
+                    Envelope.newBuilder().setSieve(message).build());
         }
     }
 

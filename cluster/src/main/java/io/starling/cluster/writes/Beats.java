@@ -1,9 +1,7 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.tickets.Voice;
@@ -13,7 +11,6 @@ import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
-import io.starling.cluster.wire.Word;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link to the cutter. Each beat sends the batch that has gathered, and says how far the log is complete. */
@@ -110,12 +107,7 @@ final class Beats {
                 .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);
-        Word word = voice.word(handedNanos);
-        if (env.level().current() >= Level.SIX) {
-            beat.setWord(word);
-        } else {
-            beat.setDoubtNanos(Debts.doubtNanos(word));
-        }
+        beat.setWord(voice.word(handedNanos));
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
         sent = beat.getSent();
         if (emptyBeats > 0 && emptyBeats <= MOST_EMPTY_BEATS) {

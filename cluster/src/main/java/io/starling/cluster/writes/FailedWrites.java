@@ -6,7 +6,7 @@ import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.spaces.Accounts;
-import io.starling.cluster.tickets.Owed;
+import io.starling.cluster.tickets.FailedRow;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
 import java.util.ArrayList;
@@ -112,21 +112,21 @@ final class FailedWrites implements Tickets {
             String space,
             Writes request,
             long failedNanos,
-            Function<SortedRows, List<Owed>> owed) {
+            Function<SortedRows, List<FailedRow>> pick) {
         long lapseNanos = failedNanos + TicketBook.LAPSE_NANOS;
         if (voice.book.hasRoom(space, request.bytes())) {
             request.admitOnly(request.count(), request.whyNotAll());
             SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));
-            ticket.fail(owed.apply(rows), lapseNanos);
+            ticket.fail(pick.apply(rows), lapseNanos);
             packers.recycle(rows, request.count());
         } else {
             ticket.fail(lapseNanos);
         }
     }
 
-    /** If the piece has waited for so long, its sender may have had it applied elsewhere. */
-    void onStranded(Piece piece, long leastNanos) {
-        if (piece.ticket != null && !piece.ticket.hasFailed() && piece.ticket.ageNanos() >= leastNanos) {
+    /** The log no longer answers for the piece, so its sender may have had it applied elsewhere. */
+    void onStranded(Piece piece) {
+        if (piece.ticket != null && !piece.ticket.hasFailed()) {
             piece.ticket.fail(piece.rows.pick(Masks.ALL), env.nanos() + TicketBook.LAPSE_NANOS);
         }
     }

@@ -52,13 +52,9 @@ final class SnapshotTimes {
         while (!asked.isEmpty() && asked.getFirst().snapshot <= notice.getSettled()) {
             cut.setCoveredNanos(asked.removeFirst().nanos);
         }
-        if (notice.hasClear()) {
-            cut.setClear(timesOf(notice, nowNanos));
-        }
         return cut.setSnapshot(notice.getSnapshot())
+                .setClear(timesOf(notice, nowNanos))
                 .setClockGapMicros(notice.getClockGapMicros())
-                .setShedding(notice.getRefusing() || (notice.getNewCutter() && cut.getShedding()))
-                .setDoubtNanos(notice.getDoubtNanos())
                 .setCutOff(notice.getTrailing() ? TRAILING : cutOff)
                 .build();
     }

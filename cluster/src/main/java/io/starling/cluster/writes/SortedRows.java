@@ -14,7 +14,7 @@ import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.spaces.Account;
-import io.starling.cluster.tickets.Owed;
+import io.starling.cluster.tickets.FailedRow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -119,21 +119,21 @@ final class SortedRows {
     }
 
     /** Copies of the rows of some shards. */
-    List<Owed> pick(long ofShards) {
+    List<FailedRow> pick(long ofShards) {
         return pick(place -> Masks.has(ofShards, shards[place]));
     }
 
-    List<Owed> pickMarks() {
+    List<FailedRow> pickMarks() {
         return pick(place -> sheet.get(Columns.KIND, place) == Write.Op.MARK_VALUE);
     }
 
-    private List<Owed> pick(IntPredicate places) {
-        List<Owed> picked = new ArrayList<>();
+    private List<FailedRow> pick(IntPredicate places) {
+        List<FailedRow> picked = new ArrayList<>();
         var whole = new Row();
         for (int row = 0; row < count(); row++) {
             if (places.test(order[row])) {
                 whole.read(sheet, order[row]);
-                picked.add(new Owed(shards[order[row]], whole.spell(sheet.texts())));
+                picked.add(new FailedRow(shards[order[row]], whole.spell(sheet.texts())));
             }
         }
         return picked;

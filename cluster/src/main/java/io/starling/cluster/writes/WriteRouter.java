@@ -5,12 +5,10 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.cuts.Lease;
-import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Arrival;
@@ -24,17 +22,15 @@ import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.spaces.SpaceDesk;
 import io.starling.cluster.tickets.Sieve;
 import io.starling.cluster.tickets.Speakers;
-import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
-import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.SieveMessage;
 import io.starling.cluster.wire.View;
-import io.starling.cluster.wire.Word;
 import io.starling.model.SpacePrefix;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +46,6 @@ public final class WriteRouter implements Actor, WritePort {
     private final SnapshotTimes times = new SnapshotTimes();
     private final Packers packers;
     private final Entrance entrance;
-    private final Debts debts;
     private final Sieve sieve;
     private final Voice voice;
     private final FailedWrites failures;
@@ -81,10 +76,9 @@ public final class WriteRouter implements Actor, WritePort {
         openNanos = env.nanos();
         lease = new Lease(env::nanos);
         rate = new OfferedRate(env, TICK_NANOS);
-        debts = new Debts(env, () -> shardMap.shardsByNode().keySet(), this::sayBehind);
         voice = new Voice(env);
         packers = new Packers(env);
-        sieve = new Sieve(env, voice, shardMap::copies, () -> growthLimit, debts::audit);
+        sieve = new Sieve(env, voice, shardMap::copies, () -> growthLimit);
         credit = new Credit(env.nanos());
         requests = new RequestQueue(env, this::onArrivals);
         spaces = new SpaceDesk(env, shardMap);
@@ -178,7 +172,7 @@ public final class WriteRouter implements Actor, WritePort {
             case VIEW -> onView(message.getView());
             case CUTS -> onNotice(from, message.getCuts());
             case REPORT -> onReport(message.getReport());
-            case DEBTS -> onDebts(from, message.getDebts());
+            case SIEVE -> onSieve(from, message.getSieve());
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}
@@ -206,30 +200,24 @@ public final class WriteRouter implements Actor, WritePort {
         }
     }
 
-    private void onDebts(Address from, DebtMessage message) {
+    private void onSieve(Address from, SieveMessage message) {
         if (message.getSealed().getNode().equals(env.self().node())) {
             log.onSealed(message.getSealed());
-        } else if (from.slot() == Address.LEDGER || from.slot() == Address.AGENT || debts.onMessage(from, message)) {
-            if (sieve.onFindings(from, message)) {
-                beats.wantBarrier();
-            }
+        } else if (sieve.onFindings(from, message)) {
+            beats.wantBarrier();
         }
     }
 
     private void reviewTickets() {
         if (env.nanos() - openNanos > TICK_NANOS + Sieve.TICK_NANOS) {
             log.expire();
-            log.forEachUnanswered(piece -> failures.onStranded(piece, 0));
-        } else if (env.level().current() < Level.SIX) {
-            log.forEachUnanswered(piece -> failures.onStranded(piece, TicketBook.GRACE_NANOS));
+            log.forEachUnanswered(failures::onStranded);
         }
         if (failures.place()) {
             spaces.wantList();
         }
         sieve.tick();
-        Word word = voice.word(env.nanos());
-        debts.tell(env.level().current() < Level.SIX ? word : Word.getDefaultInstance(), voice.isEchoed());
-        boolean pressing = Speakers.isPressing(word);
+        boolean pressing = Speakers.isPressing(voice.word(env.nanos()));
         if (pressing != wasPressing) {
             beats.wantBarrier();
         }
@@ -239,14 +227,8 @@ public final class WriteRouter implements Actor, WritePort {
         }
     }
 
-    private void sayBehind(String space) {
-        spaces.accounts.named(space).ifPresent(account -> sources.sayBehind(account.number, true));
-    }
-
     private void onReport(Report report) {
-        if (report.hasLeader()) {
-            debts.onLeader(report.getLeader());
-        } else if (report.hasOwnMajority()) {
+        if (report.hasOwnMajority()) {
             lease.onOwnMajority(report.getOwnMajority());
         } else {
             beats.onReport(report);
@@ -281,9 +263,7 @@ public final class WriteRouter implements Actor, WritePort {
         log.onRecord(notice.getWriter());
         if (notice.hasAskedNanos()) {
             credit.onRoundTrip(
-                    env.nanos() - notice.getAskedNanos(),
-                    notice.getRefusing() || notice.getClear().getOverdue(),
-                    env.nanos());
+                    env.nanos() - notice.getAskedNanos(), notice.getClear().getOverdue(), env.nanos());
         }
         log.onNotice(notice);
         log.probeIfStuck();

@@ -133,15 +133,15 @@ class HintsTest {
         assertThat(nodes.write("a", report(CAR, 2).build())).isEqualTo(REFUSED);
 
         assertThat(stored(NEIGHBOUR).getSeq()).isEqualTo(1);
-        List<Envelope> debts = new ArrayList<>();
+        List<Envelope> findings = new ArrayList<>();
         world.network().tap((from, to, message) -> {
-            if (message.getDebts().getUnpaidCount() > 0) {
-                debts.add(message);
+            if (message.getSieve().getMissingCount() > 0) {
+                findings.add(message);
             }
             return message;
         });
         world.runFor(millis(600));
-        assertThat(debts).isNotEmpty();
+        assertThat(findings).isNotEmpty();
         world.network().tap(this::tap);
         moveNeighbour("a");
         assertThat(nodes.write("a", report(CAR, 2).build())).isEqualTo(APPLIED);

@@ -50,7 +50,7 @@ class PongsTest {
     @Test
     void progressSaysWhetherAnotherGatewayWouldBeStaleToo() {
         var subscriber = new CheckingSubscriber(rig);
-        rig.shedding = true;
+        rig.overdue = true;
         rig.world.runFor(millis(200));
         assertThat(subscriber.progress.getEverywhere()).isTrue();
 
@@ -60,7 +60,7 @@ class PongsTest {
         assertThat(subscriber.progress.getEverywhere()).isFalse();
 
         rig.cutsReachGateway = true;
-        rig.shedding = false;
+        rig.overdue = false;
         rig.watermarkNanos = now -> now - millis(2000);
         rig.world.runFor(millis(200));
         assertThat(subscriber.progress.getEverywhere()).isTrue();
@@ -73,9 +73,9 @@ class PongsTest {
         long before = subscriber.progress.getSnapshot();
         assertThat(subscriber.progress.getStaleBefore()).isZero();
 
-        rig.shedding = true;
+        rig.overdue = true;
         rig.world.runFor(millis(200));
-        rig.shedding = false;
+        rig.overdue = false;
         rig.world.runFor(millis(200));
 
         assertThat(subscriber.progress.getStaleBefore()).isStrictlyBetween(before, subscriber.progress.getSnapshot());

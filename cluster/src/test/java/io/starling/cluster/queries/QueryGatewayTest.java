@@ -448,11 +448,11 @@ final class QueryGatewayTest {
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);
         subscriber.watch("south-west", nearest(-9 * Town.STEP_E7, 1, 0), false, 0);
         subscriber.watch("north-east", nearest((Town.STEPS + 9) * Town.STEP_E7, 1, 0), false, 0);
-        rig.shedding = true;
+        rig.overdue = true;
         rig.world.runFor(millis(200));
         rig.world.node("h3").pause();
         rig.world.runFor(millis(100));
-        rig.shedding = false;
+        rig.overdue = false;
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(300))).isFalse();
         rig.world.node("h3").resume();
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
@@ -465,13 +465,13 @@ final class QueryGatewayTest {
         subscriber.watch("south-west", nearest(-9 * Town.STEP_E7, 1, 0), false, 0);
         subscriber.watch("north-east", nearest((Town.STEPS + 9) * Town.STEP_E7, 1, 0), false, 0);
         rig.world.runFor(millis(200));
-        for (boolean shedding : new boolean[] {false, true}) {
-            rig.shedding = shedding;
+        for (boolean overdue : new boolean[] {false, true}) {
+            rig.overdue = overdue;
             rig.world.node("h3").pause();
             rig.world.runFor(millis(600));
-            assertThat(subscriber.progress.getExceptCount()).isEqualTo(shedding ? 0 : 1);
-            assertThat(subscriber.progress.getStale()).isEqualTo(shedding);
-            rig.shedding = false;
+            assertThat(subscriber.progress.getExceptCount()).isEqualTo(overdue ? 0 : 1);
+            assertThat(subscriber.progress.getStale()).isEqualTo(overdue);
+            rig.overdue = false;
             rig.world.node("h3").resume();
             assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
         }

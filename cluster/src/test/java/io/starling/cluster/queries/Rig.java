@@ -16,6 +16,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
@@ -54,7 +55,8 @@ final class Rig {
     long snapshot = SimNode.EPOCH_MICROS;
     boolean cutsReachGateway = true;
     boolean cutsCoverWrites = true;
-    boolean shedding;
+    /** Whether some live write has been missing for a second. */
+    boolean overdue;
     /** Up to when a source's reader has vouched for its queue, given the gateway's time. */
     LongUnaryOperator watermarkNanos = now -> now;
 
@@ -349,7 +351,10 @@ final class Rig {
             Cut.Builder cut = Cut.newBuilder()
                     .setSnapshot(snapshot)
                     .setFloor(snapshot)
-                    .setShedding(shedding)
+                    .setClear(ClearTimes.newBuilder()
+                            .setMadeNanos(agent.nanos())
+                            .setNanos(agent.nanos() - (overdue ? millis(1000) : 0))
+                            .setOverdue(overdue))
                     .setAskedNanos(agent.nanos())
                     .putWatermarkNanos(SpacePrefix.DEFAULT, watermarkNanos.applyAsLong(agent.nanos()))
                     .setCoveredNanos(coveredNanos);

@@ -184,7 +184,7 @@ class TwinsTest {
     void whileTheClusterLacksWritesOnlyAHostThatIsGoneLosesItsParts() {
         Rig rig = new Rig(9, OBJECTS).withTwins();
         CheckingSubscriber subscriber = watchAreas(rig);
-        rig.shedding = true;
+        rig.overdue = true;
         rig.world.runFor(millis(1000));
         rig.world.network().hold(Rig.LEDGER, "h0");
         healAfter(rig, 1000);

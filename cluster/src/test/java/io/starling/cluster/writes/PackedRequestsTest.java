@@ -22,7 +22,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.shards.Masks;
-import io.starling.cluster.tickets.Owed;
+import io.starling.cluster.tickets.FailedRow;
 import io.starling.cluster.wire.CutNotice;
 import java.io.IOException;
 import java.util.List;
@@ -54,7 +54,7 @@ class PackedRequestsTest {
     private final Sheet sheet = new Sheet();
 
     /** What the ledger and the caller get. */
-    private record Packed(List<Owed> rows, List<Integer> writes, List<WriteDetail> errors) {}
+    private record Packed(List<FailedRow> rows, List<Integer> writes, List<WriteDetail> errors) {}
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})

@@ -20,13 +20,13 @@ import java.nio.ByteOrder;
 
 /**
  * One write as a table applies it. An instance is refilled for each row, from a {@link Sheet} or from its <i>spelled</i>
- * form. That form needs no legend, so debts travel in it. The logs of formats 3 and 4 hold it too.
+ * form. That form needs no legend, so failed writes travel in it. The logs of formats 3 and 4 hold it too.
  *
  * <pre>
  * head:    flags 1 (the op in the low bits), the id's length 1, seq 6, lon 4, lat 4, speed 4, heading 4, ttl 4
  * then:    the id, and as the flags say: epoch 8 and seq 8, ttl 8, fix time 8, a payload's length 1 or 4 and the payload
  * payload: an update's tags as a LabelRecord, a Mark with sorted lists, a StoredObject or a Forget
- * last:    only in a debt, a byte and then an update's FieldValues, if it has any
+ * last:    only in a failed write, a byte and then an update's FieldValues, if it has any
  * </pre>
  *
  * The numbers of a usual report all lie in the head, so it is read in a few words. What an op lacks is 0, and a forget's
@@ -172,7 +172,7 @@ public final class Row {
     }
 
     /** Reads all that {@link #spell} gave. */
-    public void readDebt(byte[] spelled) {
+    public void readFailed(byte[] spelled) {
         read(spelled, 0);
         int end = hasPayload ? payloadOffset + payloadLength : ID + idLength + wideBytes(spelled[0]);
         hasFields = end < spelled.length && new FieldParser().read(spelled, end + 1, spelled.length, fields);

@@ -28,15 +28,12 @@ public final class Timeline {
 
     private final Env env;
 
-    // For each recent cut: its snapshot, when it arrived, up to what time it covers all writes, and all queues.
+    // For each recent cut: its snapshot, when it arrived, up to what time it covers all writes and all queues, and is
+    // clear.
     private final LongArrayList snapshots = new LongArrayList();
     private final LongArrayList arrivedNanos = new LongArrayList();
     private final LongArrayList coveredNanos = new LongArrayList();
     private final ObjectArrayList<Watermarks> watermarks = new ObjectArrayList<>();
-
-    private final LongArrayList doubtNanos = new LongArrayList();
-
-    /** For the newest cuts, since those of level 5 have none. */
     private final ObjectArrayList<ClearCut> clear = new ObjectArrayList<>();
 
     private ClearTimes newestClear = ClearTimes.getDefaultInstance();
@@ -51,10 +48,8 @@ public final class Timeline {
     /** The newest cut was made after this time. */
     private long askedNanos;
 
-    private boolean shedding;
-
-    /** Earlier snapshots may lack writes that were overdue, even once those have applied. */
-    private long lastShedding;
+    /** Earlier snapshots may lack overdue writes of which no leader has told. */
+    private long warnedBefore;
 
     private long roundNanos;
 
@@ -68,16 +63,13 @@ public final class Timeline {
     public void onCut(Cut cut) {
         lease.onCut(cut);
         passedNanos = OptionalLong.empty();
-        shedding = cut.getShedding();
         askedNanos = cut.getFloor() != 0 ? cut.getAskedNanos() : env.nanos() - UNKNOWN_AGE_NANOS;
-        lastShedding = shedding ? cut.getSnapshot() : lastShedding;
         if (snapshots.size() == KEPT_CUTS) {
             snapshots.removeElements(0, KEPT_CUTS / 2);
             arrivedNanos.removeElements(0, KEPT_CUTS / 2);
             coveredNanos.removeElements(0, KEPT_CUTS / 2);
             watermarks.removeElements(0, KEPT_CUTS / 2);
-            doubtNanos.removeElements(0, KEPT_CUTS / 2);
-            clear.removeElements(0, Math.max(0, clear.size() - snapshots.size()));
+            clear.removeElements(0, KEPT_CUTS / 2);
         }
         if (!snapshots.isEmpty()) {
             long gapNanos = MICROSECONDS.toNanos(cut.getSnapshot() - snapshots.getLong(snapshots.size() - 1));
@@ -87,10 +79,7 @@ public final class Timeline {
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
         watermarks.add(new Watermarks(cut.getWatermarkFrom(), Map.copyOf(cut.getWatermarkNanosMap())));
-        doubtNanos.add(cut.getDoubtNanos());
-        if (cut.hasClear()) {
-            onClear(cut.getClear());
-        }
+        onClear(cut.getClear());
     }
 
     /** A node that returns may tell of writes from before cuts that were clear without it. */
@@ -112,10 +101,9 @@ public final class Timeline {
         clear.add(newest);
     }
 
-    /** The cut has every live write of the space that was tried longer ago than this. At level 5 it is 0. */
+    /** The cut has every live write of the space that was tried longer ago than this. */
     private long clearAgeNanos(int space, int cut, long nowNanos) {
-        int index = cut - (snapshots.size() - clear.size());
-        return index < 0 ? 0 : nowNanos - clear.get(index).nanos(spaces.nameOf(space));
+        return nowNanos - clear.get(cut).nanos(spaces.nameOf(space));
     }
 
     void onReported(long snapshot) {
@@ -168,15 +156,13 @@ public final class Timeline {
                 : Math.max(
                         nowNanos - watermarkNanos(space, cut), nowNanos - watermarkNanos(space, snapshots.size() - 1));
         long ageNanos = ageNanos(snapshot, nowNanos);
-        long triedNanos =
-                cut < 0 ? 0 : Math.max(ageNanos + doubtNanos.getLong(cut), clearAgeNanos(space, cut, nowNanos));
+        long triedNanos = cut < 0 ? 0 : clearAgeNanos(space, cut, nowNanos);
         long awaitedNanos = Math.max(sourcesNanos, triedNanos);
         return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, WatermarkTimes.STALE_NANOS));
     }
 
     public boolean isStale(int space, long snapshot, long nowNanos) {
-        return shedding
-                || spaces.mayBeDeleted(space, nowNanos)
+        return spaces.mayBeDeleted(space, nowNanos)
                 || !isFresh(space, cutsThrough(snapshot) - 1, nowNanos)
                 || lease.refusal(nowNanos).isPresent();
     }
@@ -185,13 +171,13 @@ public final class Timeline {
     public boolean isStaleEverywhere(int space, long nowNanos) {
         return !snapshots.isEmpty()
                 && nowNanos - askedNanos < STALE_NANOS
-                && (shedding || !isFresh(space, snapshots.size() - 1, askedNanos))
+                && !isFresh(space, snapshots.size() - 1, askedNanos)
                 && lease.refusal(nowNanos).isEmpty();
     }
 
     /** Whether even the newest cut lacks writes. Then no choice of hosts makes any result fresh. */
     boolean lacksWrites(long nowNanos) {
-        return !snapshots.isEmpty() && (isShedding() || nowNanos - coveredNanos.topLong() > STALE_NANOS);
+        return !snapshots.isEmpty() && (hasOverdueWrites() || nowNanos - coveredNanos.topLong() > STALE_NANOS);
     }
 
     /** Snapshots before this one are too old to be fresh. */
@@ -209,31 +195,31 @@ public final class Timeline {
 
     /** Every snapshot so far may lack an overdue write. Returns whether that is news. */
     public boolean markAllStale() {
-        long before = lastShedding;
-        lastShedding = Math.max(before, newest() + 1);
-        return lastShedding > before;
+        long before = warnedBefore;
+        warnedBefore = Math.max(before, newest() + 1);
+        return warnedBefore > before;
     }
 
     /** Earlier snapshots are stale at every gateway, even at one that cannot say so any more. */
     public long staleBefore(int space) {
-        int first = snapshots.size() - (pongsMisleadUntilNanos - env.nanos() > 0 ? clear.size() : 0);
+        int first = pongsMisleadUntilNanos - env.nanos() > 0 ? 0 : snapshots.size();
         for (int cut = snapshots.size() - 1; cut >= first; cut--) {
             if (clearAgeNanos(space, cut, newestClear.getMadeNanos()) > STALE_NANOS) {
-                return Math.max(lastShedding, snapshots.getLong(cut));
+                return Math.max(warnedBefore, snapshots.getLong(cut));
             }
         }
-        return lastShedding;
+        return warnedBefore;
     }
 
-    /** Whether the cluster refuses writes because it is overloaded. */
-    public boolean isShedding() {
-        return shedding || newestClear.getOverdue();
+    /** Whether overload or a fault has made some live write late. */
+    public boolean hasOverdueWrites() {
+        return newestClear.getOverdue();
     }
 
     /** The newest watermark counts too, since a source that was registered later may have been behind already. */
     private boolean isFresh(int space, int cut, long nowNanos) {
         return cut >= 0
-                && snapshots.getLong(cut) >= lastShedding
+                && snapshots.getLong(cut) >= warnedBefore
                 && nowNanos - coveredNanos.getLong(cut) <= STALE_NANOS
                 && clearAgeNanos(space, cut, nowNanos) <= STALE_NANOS
                 && nowNanos - watermarkNanos(space, cut) <= WatermarkTimes.STALE_NANOS

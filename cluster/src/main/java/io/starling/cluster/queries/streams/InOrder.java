@@ -190,7 +190,7 @@ final class InOrder implements Progression {
         long gainNanos = timeline.isStale(outlet.space, lead, nowNanos)
                 ? MICROSECONDS.toNanos(lead - behind)
                 : timeline.ageNanos(behind, nowNanos) - timeline.ageNanos(lead, nowNanos);
-        return gainNanos >= (timeline.isShedding() ? LEAST_GAIN_IN_OVERLOAD_NANOS : LEAST_GAIN_NANOS);
+        return gainNanos >= (timeline.hasOverdueWrites() ? LEAST_GAIN_IN_OVERLOAD_NANOS : LEAST_GAIN_NANOS);
     }
 
     private boolean allCover(long next, List<Coverage.Tie> ties, BitSet gaps) {

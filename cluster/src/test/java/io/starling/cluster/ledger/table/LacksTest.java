@@ -123,7 +123,7 @@ class LacksTest {
         byte[] bytes = TestTable.spell(List.of(TestTable.parse(write))).toByteArray();
         var row = new Row();
         row.limit = table.limit;
-        row.readDebt(bytes);
+        row.readFailed(bytes);
         return Lacks.isMissing(table.table, row, bytes, tried);
     }
 }

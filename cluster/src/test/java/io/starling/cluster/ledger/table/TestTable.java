@@ -50,7 +50,7 @@ final class TestTable implements ShardWatcher {
         return TestEntries.encode(rows(writes), 0);
     }
 
-    /** As in a debt, or a log of format 3 or 4. */
+    /** As in a failed write, or a log of format 3 or 4. */
     static ByteString spell(List<Write> writes) {
         Sheet sheet = rows(writes);
         var row = new Row();

@@ -5,16 +5,17 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The failed writes of one ticket in one array, so that a node can keep very many. */
-final class OwedRows {
+final class FailedRows {
     private final ByteBuffer rows;
     private int unfound;
 
-    OwedRows(List<Owed> writes) {
+    FailedRows(List<FailedRow> writes) {
         rows = ByteBuffer.allocate(writes.stream()
-                .mapToInt(owed -> 1 + Integer.BYTES + owed.row().size())
+                .mapToInt(failed -> 1 + Integer.BYTES + failed.row().size())
                 .sum());
-        for (Owed owed : writes) {
-            owed.row().copyTo(rows.put((byte) owed.shard()).putInt(owed.row().size()));
+        for (FailedRow failed : writes) {
+            failed.row()
+                    .copyTo(rows.put((byte) failed.shard()).putInt(failed.row().size()));
         }
         rows.flip();
         unfound = writes.size();
@@ -28,8 +29,8 @@ final class OwedRows {
         return rows.hasRemaining();
     }
 
-    Owed next() {
-        return new Owed(rows.get(), ByteString.copyFrom(rows, rows.getInt()));
+    FailedRow next() {
+        return new FailedRow(rows.get(), ByteString.copyFrom(rows, rows.getInt()));
     }
 
     /** The ledger has one of them. Returns whether that was the last. */

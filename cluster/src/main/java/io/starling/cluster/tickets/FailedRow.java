@@ -3,4 +3,4 @@ package io.starling.cluster.tickets;
 import com.google.protobuf.ByteString;
 
 /** A failed write, as a packed row. */
-public record Owed(int shard, ByteString row) {}
+public record FailedRow(int shard, ByteString row) {}

@@ -9,15 +9,15 @@ import io.starling.cluster.wire.View;
 import java.util.List;
 
 /**
- * Spreads the word of overdue writes while no leader audits them. The last cuts may have passed those writes, since nobody heard
+ * Spreads the word of overdue writes while no leader tells of them. The last cuts may have passed those writes, since nobody heard
  * their node then. A gateway that still gets cuts ignores the word, because its leader will give the verdict.
  */
-final class UnauditedDebts {
+final class OverdueWarnings {
     private final Env env;
     private final Timeline timeline;
     private List<Peer> gateways = List.of();
 
-    UnauditedDebts(Env env, Timeline timeline) {
+    OverdueWarnings(Env env, Timeline timeline) {
         this.env = env;
         this.timeline = timeline;
     }

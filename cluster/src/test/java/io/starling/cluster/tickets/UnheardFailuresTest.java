@@ -1,18 +1,17 @@
-package io.starling.cluster.debts;
+package io.starling.cluster.tickets;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.starling.cluster.debts.Senders.fleet;
-import static io.starling.cluster.debts.Senders.mark;
-import static io.starling.cluster.debts.Senders.report;
-import static io.starling.cluster.debts.Senders.request;
 import static io.starling.cluster.sim.World.millis;
+import static io.starling.cluster.tickets.Senders.fleet;
+import static io.starling.cluster.tickets.Senders.mark;
+import static io.starling.cluster.tickets.Senders.report;
+import static io.starling.cluster.tickets.Senders.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
-import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Operator;
@@ -20,11 +19,9 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
-import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -72,31 +69,6 @@ class UnheardFailuresTest {
         assertThat(senders.call(senders.victim, request(report("car", 1)).setGivenUpMs(1))
                         .getTakenOver())
                 .isEqualTo(heard);
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {1, 200})
-    void atLevelFiveANodeThatReachesOnlyTheLeaderMakesResultsStaleOnlyForWhatIsMissing(int cars) {
-        var senders = new Senders(5, Level.FIVE);
-        others(senders).filter(node -> !node.equals(senders.leader)).forEach(node -> {
-            senders.world.network().cut(senders.victim, node);
-            senders.world.network().cut(node, senders.victim);
-        });
-        List<Boolean> marks = new ArrayList<>();
-        for (int seq = 1; seq <= 20; seq++) {
-            senders.send(senders.victim, Arrival.Kind.LIVE, 0, request(fleet("car" + seq, cars, 1)));
-            marks.addAll(senders.run(
-                    200, () -> assertThat(senders.timeline.isShedding()).isFalse()));
-            senders.apply(fleet("car" + seq, cars, 1));
-        }
-        // Until the node is unready, the cuts wait for each write that gets stuck there to be sealed out.
-        assertThat(marks.subList(1000 / Senders.STEP_MS, marks.size())).containsOnly(false);
-        assertThat(senders.run(1000)).containsOnly(false);
-        senders.refuse(fleet("van", 20, 1));
-        senders.run(460);
-        assertThat(senders.run(3000)).containsOnly(true);
-        senders.apply(fleet("van", 20, 1));
-        assertThat(senders.run(400)).endsWith(false);
     }
 
     @Test
@@ -360,25 +332,6 @@ class UnheardFailuresTest {
         senders.run(2000);
 
         assertThat(senders.timeline.newest() - senders.settled).isLessThan(500_000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void atLevelFiveALimitedSpaceBecomesADebtOnlyWithoutBeats(boolean beatsArrive) {
-        var senders = new Senders(3, Level.FIVE);
-        var debts = new Debts(senders.world.node(senders.victim).env(Address.WRITES), Set::of, space -> {});
-        debts.onLeader(senders.leader);
-        var word = Word.newBuilder();
-        word.addSpacesBuilder()
-                .setName("a")
-                .setLimited(true)
-                .setAgeNanos(millis(400))
-                .setLeftNanos(millis(9000));
-
-        debts.tell(word.build(), beatsArrive);
-        senders.run(100);
-
-        assertThat(senders.debtBytes > 0).isEqualTo(!beatsArrive);
     }
 
     @Test

@@ -1,10 +1,10 @@
-package io.starling.cluster.debts;
+package io.starling.cluster.tickets;
 
-import static io.starling.cluster.debts.Senders.fleet;
-import static io.starling.cluster.debts.Senders.mark;
-import static io.starling.cluster.debts.Senders.report;
-import static io.starling.cluster.debts.Senders.request;
 import static io.starling.cluster.sim.World.millis;
+import static io.starling.cluster.tickets.Senders.fleet;
+import static io.starling.cluster.tickets.Senders.mark;
+import static io.starling.cluster.tickets.Senders.report;
+import static io.starling.cluster.tickets.Senders.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Mark;
@@ -12,7 +12,6 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results are stale while a live write that has failed is missing from the ledger, and only then. */
-class DebtsTest {
+class FailedWritesTest {
     private long seq;
 
     static List<Write> writes() {
@@ -125,7 +124,7 @@ class DebtsTest {
     }
 
     @Test
-    void resultsStayStaleWhileAMissingWriteWaitsBehindManyThatAreFoundPaidAtOnce() {
+    void resultsStayStaleWhileAMissingWriteWaitsBehindManyThatAreFoundAtOnce() {
         var senders = new Senders(3);
         Write[] writes = fleet("car", 2000, 1);
         Tags.Builder tags = Tags.newBuilder();
@@ -143,8 +142,8 @@ class DebtsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {150, 600})
-    void theyStayStaleTooWhileReceiptsAreOnTheirWayToTheDebtor(int wayMs) {
-        payOverASlowWay(wayMs, wayMs > 150);
+    void theyStayStaleTooWhileFindingsAreOnTheirWayBack(int wayMs) {
+        findOverASlowWay(wayMs, wayMs > 150);
     }
 
     @Test
@@ -152,10 +151,10 @@ class DebtsTest {
             value = "a node that hears the others over 250 ms late keeps all results stale",
             withExceptions = AssertionError.class)
     void andAreSoonFreshThoughThatWayStaysVerySlow() {
-        payOverASlowWay(600, false);
+        findOverASlowWay(600, false);
     }
 
-    private static void payOverASlowWay(int wayMs, boolean isShortened) {
+    private static void findOverASlowWay(int wayMs, boolean isShortened) {
         var senders = new Senders(3);
         Write[] writes = fleet("car", 1000, 1);
         senders.refuse(writes);
@@ -184,7 +183,7 @@ class DebtsTest {
         int[] questions = {0};
         senders.all.forEach(node -> senders.world.network().narrow(senders.victim, node, 2));
         senders.world.network().tap((from, to, message) -> {
-            questions[0] += from.slot() == Address.WRITES ? message.getDebts().getDebtsCount() : 0;
+            questions[0] += from.slot() == Address.WRITES ? message.getSieve().getQuestionsCount() : 0;
             return message;
         });
         Write[] writes = fleet("car", 1000, 1);
@@ -275,7 +274,7 @@ class DebtsTest {
         senders.refuse(fleet("car", 30_000, 1));
         senders.apply(fleet("car", 30_000, 1));
         List<Boolean> marks = senders.run(
-                1500, () -> assertThat(senders.timeline.isShedding()).isFalse());
+                1500, () -> assertThat(senders.timeline.hasOverdueWrites()).isFalse());
         assertThat(marks)
                 .filteredOn(stale -> stale)
                 .as("steps in which the cuts came too late")
@@ -302,7 +301,7 @@ class DebtsTest {
     }
 
     @Test
-    void moreRefusalsThanCanBeKeptCostBoundedWorkAndAreNotTakenForPaid() {
+    void moreRefusalsThanCanBeKeptCostBoundedWorkAndAreNotTakenForApplied() {
         var senders = new Senders(3);
         Runnable flood = () -> {
             for (int sender = 0; sender < 2000; sender++) {
@@ -310,9 +309,9 @@ class DebtsTest {
             }
         };
         senders.run(460, flood);
-        senders.debtBytes = 0;
+        senders.sieveBytes = 0;
         assertThat(senders.run(1000, flood)).containsOnly(true);
-        assertThat(senders.debtBytes).isLessThan(1 << 20);
+        assertThat(senders.sieveBytes).isLessThan(1 << 20);
         for (int sender = 0; sender < 2000; sender++) {
             senders.apply(report("car" + sender, ++seq));
         }
@@ -428,7 +427,7 @@ class DebtsTest {
         assertThat(senders.run(pauseMs)).containsOnly(false);
         senders.world.network().heal();
         senders.world.node(senders.victim).resume();
-        senders.run(100 - Senders.STEP_MS); // The time that the audit has for any debt.
+        senders.run(100 - Senders.STEP_MS); // The time for its word to reach a cut.
         assertThat(senders.run(300)).containsOnly(true);
         assertThat(reply.get(0).getOutcomes(0)).isIn(Outcome.REFUSED, Outcome.UNKNOWN);
         senders.apply(report("car", 1));
@@ -475,22 +474,6 @@ class DebtsTest {
         senders.world.network().heal();
         senders.run(unwatchedMs);
         return senders.run(5000);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void atLevelFiveADebtStandsForTheOverdueTickets(boolean reachesTheLeader) {
-        var senders = new Senders(5, Level.FIVE);
-        if (!reachesTheLeader) {
-            senders.world.network().cut(senders.victim, senders.leader);
-        }
-        senders.refuse(report("car", 1));
-        assertThat(senders.run(380)).containsOnly(false);
-        senders.run(100);
-        assertThat(senders.run(3000)).containsOnly(true);
-        senders.apply(report("car", 1));
-        senders.run(400);
-        assertThat(senders.run(1000)).containsOnly(false);
     }
 
     private static void cutFromAllButTheLeader(Senders senders) {

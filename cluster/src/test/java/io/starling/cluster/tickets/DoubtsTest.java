@@ -1,8 +1,8 @@
-package io.starling.cluster.debts;
+package io.starling.cluster.tickets;
 
-import static io.starling.cluster.debts.Senders.fleet;
-import static io.starling.cluster.debts.Senders.report;
 import static io.starling.cluster.sim.World.millis;
+import static io.starling.cluster.tickets.Senders.fleet;
+import static io.starling.cluster.tickets.Senders.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;

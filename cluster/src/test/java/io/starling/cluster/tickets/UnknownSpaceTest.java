@@ -1,4 +1,4 @@
-package io.starling.cluster.debts;
+package io.starling.cluster.tickets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,7 @@
-package io.starling.cluster.debts;
+package io.starling.cluster.tickets;
 
-import static io.starling.cluster.debts.Senders.report;
-import static io.starling.cluster.debts.Senders.request;
+import static io.starling.cluster.tickets.Senders.report;
+import static io.starling.cluster.tickets.Senders.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -11,12 +11,11 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.QueryPort;
-import io.starling.cluster.tickets.Herald;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A gateway has stalled with a write, and results have moved on without it. The test reads a stream of another gateway. */
-class UnauditedDebtsTest implements QueryPort.Subscriber {
+class OverdueWarningsTest implements QueryPort.Subscriber {
     private static final int STALL_MS = 380;
 
     private final Senders senders = new Senders(3);

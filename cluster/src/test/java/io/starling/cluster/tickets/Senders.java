@@ -1,4 +1,4 @@
-package io.starling.cluster.debts;
+package io.starling.cluster.tickets;
 
 import static io.starling.cluster.sim.World.millis;
 
@@ -7,7 +7,6 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.node.WholeNodes;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Arrival.Kind;
@@ -32,7 +31,7 @@ final class Senders {
     final String victim;
     final String bystander;
     boolean stale;
-    long debtBytes;
+    long sieveBytes;
 
     /** What the bystander's streams would know. */
     final Timeline timeline;
@@ -40,12 +39,8 @@ final class Senders {
     long settled;
 
     Senders(int count) {
-        this(count, Level.ofThisRelease());
-    }
-
-    Senders(int count, int level) {
         all = IntStream.range(0, count).mapToObj(node -> "n" + node).toList();
-        all.forEach(name -> nodes.start(name, all.subList(0, 3), 1, new Level("", level, level, next -> {})));
+        all.forEach(name -> nodes.start(name, all.subList(0, 3)));
         world.runFor(millis(20_000));
         leader = nodes.status("n0").orElseThrow().getLeader();
         List<String> gateways = all.stream()
@@ -60,7 +55,7 @@ final class Senders {
                 timeline.onCut(message.getCut());
             }
             settled = Math.max(settled, message.getCuts().getNotice().getSettled());
-            debtBytes += message.getDebts().getSerializedSize();
+            sieveBytes += message.getSieve().getSerializedSize();
             return message;
         });
         world.runFor(millis(200));
