@@ -838,9 +838,10 @@ components:
           minimum: 0
           maximum: 2592000
           description: >-
-            An object that has moved out or expired, and is back within this time, never left. The leave comes when the time
-            is up, and describes the first report outside. Until then the object is still among the members.
-            A removal, or a change of labels or of the fence, may bring the same leave sooner.
+            An object that has moved out, has expired or was left behind by a change of the shape, and is back inside within
+            this time, never left. The leave comes when the time is up, and describes the first report outside, or the time
+            of that change. Until then the object is still among the members. A removal, the fence's deletion, or a change of
+            labels, of the filter or of this time, may bring the same leave sooner.
         dwellSeconds:
           type: number
           minimum: 0

@@ -27,6 +27,9 @@ public final class FenceImage {
     /** Under a megabyte, even if all are leaving. */
     private static final int PAGE_VISITS = 8192;
 
+    /** Stored with a visit's flags, for {@link Visits.Departure#leftBehind}. */
+    private static final int LEFT_BEHIND = 1 << 16;
+
     private static final int NUMBERS_TAG = FencePage.NUMBERS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     public final FenceHead head;
@@ -146,8 +149,8 @@ public final class FenceImage {
         out.accept(head.getLastEvent() - visits.snapshot(visit));
         out.accept(visits.ordinal(visit));
         out.accept(visits.snapshot(visit) / 1000 - visits.enteredMillis(visit));
-        out.accept(visits.flags(visit));
         Visits.Departure departure = visits.departure(visit);
+        out.accept(visits.flags(visit) | (departure != null && departure.leftBehind() ? LEFT_BEHIND : 0));
         if (departure != null) {
             Sighting seen = departure.sighting();
             out.accept(departure.since());
@@ -181,12 +184,15 @@ public final class FenceImage {
 
     private void load(int visit, PrimitiveIterator.OfLong in) {
         long snapshot = head.getLastEvent() - in.nextLong();
-        visits.setArrival(visit, snapshot, (int) in.nextLong(), snapshot / 1000 - in.nextLong(), (int) in.nextLong());
+        int ordinal = (int) in.nextLong();
+        long enteredMillis = snapshot / 1000 - in.nextLong();
+        int flags = (int) in.nextLong();
+        visits.setArrival(visit, snapshot, ordinal, enteredMillis, flags & ~LEFT_BEHIND);
         if (visits.has(visit, Visits.LEAVING)) {
             long since = in.nextLong();
             var seen =
                     new Sighting(in.nextLong(), in.nextLong(), (int) in.nextLong(), (int) in.nextLong(), in.nextLong());
-            visits.setDeparture(visit, new Visits.Departure(since, seen));
+            visits.setDeparture(visit, new Visits.Departure(since, seen, (flags & LEFT_BEHIND) != 0));
         }
     }
 

@@ -48,6 +48,9 @@ final class Judge {
     /** False below level 6, whose steps must make the events of release 0.6.0. */
     boolean exact;
 
+    /** From level 7 on, a change of a fence is like a move of its objects at that time: it begins and ends their waits to leave. */
+    boolean editionsMove;
+
     long snapshot;
     /** The time by which leaves are due, which stands while the cluster does not serve. Dwells go by the snapshot. */
     long served;
@@ -130,6 +133,9 @@ final class Judge {
             }
         }
         candidates.sort(editions);
+        if (editionsMove) {
+            addSequelsOfWaits(to);
+        }
         meter.add(
                 candidates.size() > 0 || visits.hasDepartures() ? candidates.size() + visits.countOf(object.slot) : 0);
         if (meter.on && candidates.size() > MOST_MET) {
@@ -172,14 +178,48 @@ final class Judge {
         }
     }
 
+    /** A candidate may leave the object behind, whose wait then depends on the fence's further editions, wherever they lie. */
+    private void addSequelsOfWaits(long to) {
+        int count = candidates.size();
+        long followed = -1;
+        for (int i = 0; i < count; i++) {
+            Edition edition = candidates.get(i, editions);
+            if (edition.leaveAfterMicros > 0 && edition.fence != followed) {
+                followed = edition.fence;
+                addEditions(followed, edition.serial, to);
+            }
+        }
+        if (candidates.size() > count) {
+            candidates.sort(editions);
+        }
+    }
+
     private void meetNext(Edition edition) {
         Edition last = edition.previous();
         int visit = exact && edition.shape != null ? visits.find(object.slot, edition.fence) : Visits.NONE;
-        if (visit == Visits.NONE || last == null || last.channel.equals(edition.channel)) {
+        if (visit == Visits.NONE || last == null) {
+            meet(edition);
+        } else if (hasLeftBetween(visit, last, edition)) {
+            leave(visit, last, Reason.FENCE, new Sighting(object.state, snapshot / 1000));
+            meet(edition);
+        } else if (last.channel.equals(edition.channel)) {
             meet(edition);
         } else {
             changeChannel(visit, last, edition);
         }
+    }
+
+    /** An object that meets both editions late has had no timer for its wait. */
+    private boolean hasLeftBetween(int visit, Edition last, Edition next) {
+        return editionsMove
+                && visits.has(visit, Visits.LEAVING)
+                && last.snapshot < next.snapshot
+                && leaveDue(visit, last) <= servedAt(next);
+    }
+
+    /** When it came, by {@link #served}. */
+    private long servedAt(Edition edition) {
+        return Math.min(served, edition.snapshot - fleet.downMicrosBefore(edition.snapshot));
     }
 
     /** Each channel gets whole visits. So this ends one, and begins another that keeps its place and its wait to leave. */
@@ -197,11 +237,23 @@ final class Judge {
     }
 
     private boolean goesOn(int visit, Edition edition) {
-        return edition.shape != null
-                && object.matches(edition)
-                && (visits.has(visit, Visits.LEAVING)
-                        || object.contains(edition, object.state.lonE7, object.state.latE7))
+        if (edition.shape == null || !object.matches(edition)) {
+            return false;
+        }
+        boolean holds = object.contains(edition, object.state.lonE7, object.state.latE7);
+        if (editionsMove) {
+            return (holds && wasPresentAt(edition))
+                    || (edition.leaveAfterMicros > 0 && leaveDue(visit, edition) > servedAt(edition));
+        }
+        return (visits.has(visit, Visits.LEAVING) || holds)
                 && (object.isInside(edition, snapshot) || leaveDue(visit, edition) > served);
+    }
+
+    /** For a visitor, whom no outage makes leave. */
+    private boolean wasPresentAt(Edition edition) {
+        return editionsMove
+                ? expiry(object.state) > servedAt(edition)
+                : !exact || object.state.expires > edition.snapshot;
     }
 
     private void meet(Edition edition) {
@@ -217,12 +269,25 @@ final class Judge {
         }
         visits.setFlags(visit, visits.flags(visit) | flagsOf(edition));
         if (holds) {
-            if (!exact || object.state.expires > edition.snapshot) {
+            if (wasPresentAt(edition)) {
                 visits.setDeparture(visit, null);
             }
-        } else if (!matches || !visits.has(visit, Visits.LEAVING)) {
+        } else if (!matches) {
             Edition last = edition.shape != null ? edition : Objects.requireNonNull(edition.previous());
             leave(visit, last, Reason.FENCE, new Sighting(object.state, snapshot / 1000));
+        } else if (!visits.has(visit, Visits.LEAVING)) {
+            leaveBehind(visit, edition);
+        }
+    }
+
+    /** The fence has moved off its visitor. */
+    private void leaveBehind(int visit, Edition edition) {
+        if (editionsMove && edition.leaveAfterMicros > 0) {
+            long since = Math.min(servedAt(edition), expiry(object.state));
+            visits.setDeparture(
+                    visit, new Visits.Departure(since, new Sighting(object.state, edition.snapshot / 1000), true));
+        } else {
+            leave(visit, edition, Reason.FENCE, new Sighting(object.state, snapshot / 1000));
         }
     }
 
@@ -267,7 +332,7 @@ final class Judge {
             if (end <= served) {
                 Visits.Departure departure = visits.departure(visit);
                 if (departure != null) {
-                    leave(visit, edition, Reason.MOVED, departure.sighting());
+                    leave(visit, edition, departure.reason(), departure.sighting());
                 } else {
                     leave(visit, edition, Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
                 }
@@ -374,7 +439,7 @@ final class Judge {
         } else if (edition.leaveAfterMicros == 0) {
             leave(visit, edition, Reason.MOVED, sighting);
         } else if (!visits.has(visit, Visits.LEAVING)) {
-            visits.setDeparture(visit, new Visits.Departure(wasThereUntil, sighting));
+            visits.setDeparture(visit, new Visits.Departure(wasThereUntil, sighting, false));
             unarmed = true;
         }
     }
@@ -553,7 +618,7 @@ final class Judge {
         unarmed |= visits.first(object.slot) == Visits.NONE;
     }
 
-    /** Whatever ends the wait of one that has moved out, its leave describes the first report outside. */
+    /** Whatever ends the wait of one that is outside, its leave describes the first report outside. */
     private void writeLeave(int visit, Edition edition, Reason reason, Sighting sighting) {
         Visits.Departure departure = exact ? visits.departure(visit) : null;
         write(
@@ -561,7 +626,7 @@ final class Judge {
                 edition,
                 departure == null
                         ? event(edition, Kind.LEAVE, reason, sighting)
-                        : event(edition, Kind.LEAVE, Reason.MOVED, departure.sighting()));
+                        : event(edition, Kind.LEAVE, departure.reason(), departure.sighting()));
     }
 
     private FenceEvent.Builder event(Edition edition, Kind kind, Reason reason, Sighting sighting) {

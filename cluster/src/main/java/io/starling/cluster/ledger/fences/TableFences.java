@@ -176,6 +176,7 @@ public final class TableFences {
         judge.events.snapshot = snapshot;
         judge.lookahead.clear();
         judge.exact = next.getLevel() >= Level.SIX;
+        judge.editionsMove = next.getLevel() >= Level.SEVEN;
         if (judge.exact) {
             judge.visited.onStep(arrears.deferrals.hasLeaps());
         }

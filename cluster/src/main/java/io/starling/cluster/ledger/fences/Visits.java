@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.fences;
 
+import io.starling.api.v1.FenceEvent.Reason;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
@@ -40,8 +41,16 @@ final class Visits {
     private static final int FENCE_LINKS = 4;
     private static final int WORDS = 5;
 
-    /** The first report outside, and since when the object has been away by the timers' clock. */
-    record Departure(long since, Sighting sighting) {}
+    /**
+     * The first report outside, and since when the object has been away by the timers' clock.
+     *
+     * @param leftBehind it was the fence that moved, which takes level 7
+     */
+    record Departure(long since, Sighting sighting, boolean leftBehind) {
+        Reason reason() {
+            return leftBehind ? Reason.FENCE : Reason.MOVED;
+        }
+    }
 
     private Words bySlot = new Words();
     private Words words = new Words();

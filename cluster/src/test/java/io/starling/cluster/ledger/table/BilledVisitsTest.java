@@ -179,6 +179,31 @@ class BilledVisitsTest {
         assertThat(pass(1)).map(FenceEvent::getReason).containsExactly(FenceEvent.Reason.EXPIRED);
     }
 
+    @ParameterizedTest(name = "an outage of {0} s, a mark after it: {1}, then on the channel {2}")
+    @CsvSource({"0, false, tolls", "60, true, tolls", "60, false, tolls", "0, false, trial", "60, false, trial"})
+    void aFenceThatGrowsOverALeavingCarKeepsItThoughAnOutageCameBetween(long seconds, boolean marked, String channel) {
+        put(gate.setLeaveAfterSeconds(10));
+        report(1000, "seq:1 lon:1 lat:1 ttl_seconds:30");
+        report(1000, "seq:2 lon:1.002 lat:1 ttl_seconds:30");
+        table.take(
+                table.after(seconds * SECOND + 1)
+                        .setDownMicros(seconds * SECOND)
+                        .build(),
+                List.of(),
+                List.of());
+
+        put(gate.setVersion(2)
+                .setChannel(channel)
+                .setLeaveAfterSeconds(channel.equals("tolls") ? 10 : 0)
+                .setCircle(gate.getCircle().toBuilder().setMeters(500)));
+        if (marked) {
+            report(1000, "op:MARK mark{add:'washed' key:'1'}");
+        }
+        pass(15 * SECOND);
+
+        assertThat(kindsOn(channel)).containsExactly(ENTER);
+    }
+
     @Test
     void noVisitEndsBeforeItBegan() {
         report(1000, "seq:1 lon:1 lat:1");
