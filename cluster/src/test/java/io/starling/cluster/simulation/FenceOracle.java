@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,6 +53,7 @@ public final class FenceOracle {
     private long upSince;
     private long knownUpSince;
     private boolean belowSix;
+    private boolean belowSeven;
 
     private static final class Tracked {
         Write report = Write.newBuilder().setOp(Write.Op.REMOVE).build();
@@ -107,6 +109,7 @@ public final class FenceOracle {
         }
         snapshot = step.getSnapshot();
         belowSix = step.getLevel() < Level.SIX;
+        belowSeven = step.getLevel() < Level.SEVEN;
         gap = step.getClockGapMicros();
         down += step.getDownMicros();
         outages.add(Range.closedOpen(snapshot - step.getDownMicros(), snapshot));
@@ -139,29 +142,42 @@ public final class FenceOracle {
             boolean matches = op.hasPut() && object.isPlaced() && object.matches(fence);
             boolean holds = matches && isInside(fence, object.report);
             boolean there = holds && object.expires > snapshot;
+            // Whom an outage has kept silent begins no visit, but loses none.
+            boolean stays = belowSeven ? there : holds && object.lapses > served;
+            boolean waits = !belowSeven && fence.getLeaveAfterSeconds() > 0;
             if (visit != null && !belowSix && !visit.channel.equals(fence.getChannel())) {
                 leave(object, event(object, name, Kind.LEAVE, Reason.FENCE));
                 long awaySince = visit.leave == null ? object.lapses : visit.outsideSince;
                 boolean mayReturn = matches
-                        && (holds || visit.leave != null)
+                        && (holds || visit.leave != null || waits)
                         && served - awaySince < Math.round(fence.getLeaveAfterSeconds() * 1e6);
-                if (there || mayReturn) {
+                if (stays || mayReturn) {
                     visit.entered = snapshot / 1000;
                     visit.snapshot = visit.entered * 1000;
                     visit.channel = fence.getChannel();
                     visit.dwelt = false;
-                    visit.leave = there ? null : visit.leave;
+                    visit.leave = stays ? null : visit.leave;
+                    if (!holds && visit.leave == null) {
+                        leaveBehind(object, name, visit);
+                    }
                     object.visits.put(name, visit);
                     add(visit.channel, event(object, name, Kind.ENTER, Reason.FENCE));
                 }
             } else if (visit == null && there) {
                 enter(object, event(object, name, Kind.ENTER, Reason.FENCE));
             } else if (visit != null && holds) {
-                visit.leave = there || belowSix ? null : visit.leave;
+                visit.leave = stays || belowSix ? null : visit.leave;
+            } else if (visit != null && visit.leave == null && matches && waits) {
+                leaveBehind(object, name, visit);
             } else if (visit != null && (visit.leave == null || !matches)) {
                 leave(object, event(object, name, Kind.LEAVE, Reason.FENCE));
             }
         }
+    }
+
+    private void leaveBehind(Tracked object, String fence, Visit visit) {
+        visit.leave = event(object, fence, Kind.LEAVE, Reason.FENCE);
+        visit.outsideSince = Math.min(served, object.lapses);
     }
 
     /** Takes one that applied. */
@@ -170,6 +186,8 @@ public final class FenceOracle {
         fire(object);
         Write before = object.report;
         long expired = object.expires;
+        Set<String> marked = Set.copyOf(object.marks.keySet());
+        PlainFields fields = object.fields;
         long life = write.hasTtlSeconds() ? Math.round(write.getTtlSeconds() * 1e6) : Long.MAX_VALUE / 2;
         long taken = write.hasFixTime()
                 ? Math.min(snapshot, StepTimes.inSnapshotTime(write.getFixTime(), snapshot, gap) * 1000)
@@ -196,7 +214,12 @@ public final class FenceOracle {
             object.tags = write.hasTags() ? write.getTags().getValuesList() : object.tags;
         }
         object.fields = object.fields.after(write, before);
-        judge(object, before, expired, millis);
+        // At level 6 a fence that grows just after an outage ends no wait. Nor does a mark that changes nothing.
+        boolean idle =
+                write.getOp() == Write.Op.MARK && marked.equals(object.marks.keySet()) && fields.equals(object.fields);
+        if (!idle || belowSix || !belowSeven) {
+            judge(object, before, expired, millis);
+        }
         if (write.getOp() == Write.Op.UPDATE
                 && before.getOp() == Write.Op.UPDATE
                 && (!belowSix || (taken < expired && object.expires > snapshot))) {

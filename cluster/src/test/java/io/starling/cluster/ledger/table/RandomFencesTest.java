@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.simulation.FenceInputs;
 import io.starling.cluster.simulation.FenceOracle;
 import io.starling.cluster.simulation.FieldInputs;
@@ -29,6 +30,7 @@ class RandomFencesTest {
     private FieldInputs fields = FieldInputs.NONE;
     private Supplier<String> channels = () -> "all";
     private int stepsPerOutage = 30;
+    private int level = Level.ofThisRelease();
 
     static LongStream seeds() {
         return LongStream.range(0, 5);
@@ -90,6 +92,13 @@ class RandomFencesTest {
         assertThat(steady.events).allMatch(event -> event.getTime() >= event.getEntered());
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void levelSixKeepsItsOwnRules(long seed) {
+        level = Level.SIX;
+        eventsHaveTheirTimesAndChannelsThroughManyOutages(seed);
+    }
+
     private static List<FenceEvent> withChannels(List<FenceEvent> events, List<String> channels) {
         return IntStream.range(0, events.size())
                 .mapToObj(i -> events.get(i).toBuilder()
@@ -111,7 +120,7 @@ class RandomFencesTest {
                     .limit(left > 0 ? random.nextInt(mostWrites) : 0)
                     .toList();
             long micros = random.nextLong(1, timed && random.nextBoolean() ? 200_000 : 5_000);
-            Step.Builder next = steady.after(micros);
+            Step.Builder next = steady.after(micros).setLevel(level);
             if (random.nextInt(stepsPerOutage) == 0) {
                 next.setDownMicros(micros);
             } else if (ops.isEmpty() && writes.isEmpty() && random.nextInt(4) == 0) {
