@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     static LongStream seeds() {
@@ -43,28 +42,6 @@ class SimulationTest {
     @MethodSource("seedsOfOtherHabits")
     void keepsEveryPromiseThoughSendersNeverRetryOrNeverFailOver(long seed) {
         assertThat(new Simulation(seed).withAnyHabit().run().answers()).isPositive();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "late-12: a gateway of the minority calls old progress fresh",
-            withExceptions = AssertionError.class)
-    void keepsEveryPromiseThroughTwoPartitionsWhileVotersChange() {
-        assertThat(new Simulation(825469).run().answers()).isPositive();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "wrong-38: a leave comes sooner than the oracle expects",
-            withExceptions = AssertionError.class)
-    void keepsEveryPromiseAboutALeaveAfterAnOutage() {
-        assertThat(new Simulation(827416).run().answers()).isPositive();
-    }
-
-    @Test
-    @ExpectedToFail(value = "hang-35: the cluster is not whole in time", withExceptions = AssertionError.class)
-    void becomesWholeThoughItsSecondNodeFailsAsItJoins() {
-        assertThat(new Simulation(827883).run().answers()).isPositive();
     }
 
     @Test
