@@ -11,13 +11,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Whom a node can give its word. It remembers them, so that it is heard after a restart before it has heard anybody. */
 final class Acquaintances implements Herald.Audience {
     private static final int MOST_CALLERS = 16;
-    private static final long ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Env env;
     private final Border border;
@@ -30,22 +28,21 @@ final class Acquaintances implements Herald.Audience {
     private final ObjectLinkedOpenHashSet<String> callers = new ObjectLinkedOpenHashSet<>();
 
     private List<String> gateways = List.of();
-    private long witnessedNanos;
 
     Acquaintances(Env env, Border border, Leadership leadership) {
         this.env = env;
         this.border = border;
         this.leadership = leadership;
         file = new NamesFile(env, "witnesses");
-        witnessedNanos = env.nanos();
     }
 
     void onHeard(String node) {
-        if (node.equals(env.self().node())) {
+        if (node.equals(env.self().node())
+                || file.names().contains(node)
+                || leadership.known().anyMatch(node::equals)) {
             return;
-        } else if (file.names().contains(node) || leadership.known().anyMatch(node::equals)) {
-            witnessedNanos = env.nanos();
-        } else if (callers.addAndMoveToLast(node) && callers.size() > MOST_CALLERS) {
+        }
+        if (callers.addAndMoveToLast(node) && callers.size() > MOST_CALLERS) {
             callers.removeFirst();
         }
     }
@@ -90,8 +87,6 @@ final class Acquaintances implements Herald.Audience {
 
     @Override
     public Collection<String> bystanders() {
-        return env.nanos() - witnessedNanos < ANSWER_NANOS && !leadership.isLost()
-                ? List.of()
-                : Stream.concat(gateways.stream(), callers.stream()).toList();
+        return Stream.concat(gateways.stream(), callers.stream()).toList();
     }
 }

@@ -47,7 +47,7 @@ public final class Herald {
 
         Collection<String> witnesses();
 
-        /** The further nodes that it may reach, if the witnesses seem to be of no use. */
+        /** The further nodes that it may reach. Nothing that a witness sends shows that the leader gets the word through it. */
         Collection<String> bystanders();
     }
 

@@ -75,6 +75,9 @@ public final class Speakers {
     private long majorityNanos;
     private boolean inherited;
 
+    /** Most voters elect a leader, but they need not be most members. */
+    private boolean hasMajority;
+
     public Speakers(long nowNanos) {
         ledNanos = nowNanos;
     }
@@ -98,13 +101,14 @@ public final class Speakers {
     public void onElected() {
         inherited = false;
         plannedNanos = ledNanos;
-        majorityNanos = ledNanos;
+        hasMajority = false;
         speakers.values().removeIf(speaker -> ledNanos - speaker.arrivedNanos > SILENCE_NANOS);
     }
 
     /** Takes when the leader was last in touch with most members. */
     public void onMajority(long nanos) {
         majorityNanos = nanos;
+        hasMajority = true;
     }
 
     /** Returns whether a cut should tell of it at once. */
@@ -149,7 +153,10 @@ public final class Speakers {
         plannedNanos = nowNanos;
         ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time);
         speakers.values().forEach(speaker -> add(speaker, notice, commit, nowNanos));
-        if (mayBeCutOff(nowNanos)) {
+        if (!hasMajority) {
+            // The last leader may have been cut off too, so this one clears no more than that did.
+            notice.setAgeNanos(Math.max(notice.getAgeNanos(), MICROSECONDS.toNanos(time - clearedTime(state))));
+        } else if (mayBeCutOff(nowNanos)) {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), nowNanos - majorityNanos));
         }
         lateStandbys.clear();
@@ -207,6 +214,12 @@ public final class Speakers {
         notice.setOverdue(notice.getOverdue() || speaker.late);
     }
 
+    private static long clearedTime(ClusterState state) {
+        return state.commit().hasClear()
+                ? state.commit().getClear().getTime()
+                : state.commit().getSettled();
+    }
+
     /** The last leader's words count as heard when that leader last was. */
     private void inherit(ClusterState state) {
         inherited = true;
@@ -216,10 +229,7 @@ public final class Speakers {
             Word word = Word.newBuilder()
                     .setNode(gateway.getPeer().getNode())
                     .setIncarnation(gateway.getPeer().getIncarnation())
-                    .setSaidTime(
-                            state.commit().hasClear()
-                                    ? last.getTime()
-                                    : state.commit().getSettled())
+                    .setSaidTime(clearedTime(state))
                     .build();
             speakers.putIfAbsent(
                     new Speaking(word.getNode(), word.getIncarnation()),

@@ -49,6 +49,13 @@ public final class WholeNodes {
         nodes.put(name, operator.start(settings, world.node(name), level, () -> start(name, seeds, hosts, level)));
     }
 
+    /** It has a public port, but neither votes nor keeps copies. */
+    public void startWithoutRoles(String name, List<String> seeds) {
+        var settings =
+                new NodeSettings(name, seeds, name + ":7000", name, "", 1, EnumSet.noneOf(NodeSettings.Role.class));
+        nodes.put(name, operator.start(settings, world.node(name).boot()));
+    }
+
     public Ports ports(String node) {
         return nodes.get(node).ports().orElseThrow();
     }
