@@ -378,7 +378,8 @@ final class Cluster {
                 .mapToLong(voter -> world.node(voter.getName()).wallMicros())
                 .sorted()
                 .toArray();
-        return Math.abs(clocks[(clocks.length - 1) / 2] - claimed) < 1_000_000;
+        // An even number of clocks has two in the middle, and no majority speaks against any time between them.
+        return claimed > clocks[(clocks.length - 1) / 2] - 1_000_000 && claimed < clocks[clocks.length / 2] + 1_000_000;
     }
 
     /** Whether drains have taken whole machines out, and left so many or fewer. */
