@@ -6,6 +6,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.client.WorldLoop;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
@@ -17,6 +18,7 @@ import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.SimThread;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -121,6 +123,9 @@ final class Cluster {
     /** The nodes whose addresses a Java client was given, or that have answered it. */
     final Set<String> knownToClients = new HashSet<>();
 
+    /** The nodes to which a leader has sent a view, whether or not that has arrived. */
+    private final Set<String> admitted = new HashSet<>();
+
     private final SplittableRandom random;
     private final List<String> seeds = new ArrayList<>();
     private final Operator operator = new Operator();
@@ -224,6 +229,18 @@ final class Cluster {
 
     List<String> names() {
         return List.copyOf(settings.keySet());
+    }
+
+    /** Takes each message that a node sends. */
+    void observe(Address to, Envelope message) {
+        if (message.getMember().getPoll().hasView()) {
+            admitted.add(to.node());
+        }
+    }
+
+    /** Whether the node has started, but the cluster has never taken it in. It is then no part of any majority. */
+    boolean isOutsider(String name) {
+        return !admitted.isEmpty() && !admitted.contains(name);
     }
 
     String machineOf(String name) {

@@ -132,7 +132,7 @@ final class Earshot {
         return cluster.knownToClients.contains(node) && world.network().carries(Cluster.CLIENTS, node);
     }
 
-    /** Others may pass a message on. As in the cluster, a drained node counts only where it is reached. */
+    /** Any node may pass a message on. As in the cluster, a drained one counts only where it is reached, and an outsider never. */
     private boolean reachesMost(String node, BiPredicate<String, String> leadsTo) {
         List<String> all = cluster.names();
         List<String> reached = new ArrayList<>(runs(node) ? List.of(node) : List.of());
@@ -143,11 +143,15 @@ final class Earshot {
                 }
             }
         }
-        List<String> others = all.stream()
+        List<String> counted = all.stream()
+                .filter(name -> name.equals(node) || !cluster.isOutsider(name))
+                .toList();
+        reached.retainAll(counted);
+        List<String> others = counted.stream()
                 .filter(name -> !reached.contains(name) && !drained.contains(name))
                 .toList();
         // Then they are the cluster, however many drained nodes this side has.
-        boolean othersAreMost = 2 * others.stream().filter(this::runs).count() > all.size() - drained.size();
+        boolean othersAreMost = 2 * others.stream().filter(this::runs).count() > counted.size() - drained.size();
         return reached.size() > others.size() && !othersAreMost;
     }
 

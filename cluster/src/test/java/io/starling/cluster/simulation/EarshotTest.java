@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,12 +18,20 @@ class EarshotTest {
     private static final List<String> DRAINED = List.of("n3", "n4");
 
     private final World world = new World(1);
-    private final Cluster cluster = new Cluster(world, 5);
+    private final Cluster cluster = new Cluster(world, 3);
     private final Earshot earshot = new Earshot(cluster);
+
+    EarshotTest() {
+        world.network().tap((from, to, message) -> {
+            cluster.observe(to, message);
+            return message;
+        });
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aWriteBesideDrainedNodesCountsOnlyOnceTheirDrainsAreUndone(boolean undone) {
+        DRAINED.forEach(node -> cluster.join());
         for (String node : DRAINED) {
             drainUntil(DrainRequest.newBuilder().setNode(node), NodeStatus::getDrained);
         }
@@ -30,12 +39,35 @@ class EarshotTest {
             drainUntil(DrainRequest.newBuilder().setNode(node).setUndo(true), status -> !status.getDraining());
         }
         cluster.cutOff(List.of("n1", "n2"));
-        var counts = new AtomicBoolean();
 
+        assertThat(countsAWriteAtTheFirstNode()).isEqualTo(undone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteBesideTwoNewNodesCountsOnlyOnceTheyAreAdmitted(boolean admitted) {
+        world.runFor(millis(5_000));
+        cluster.join();
+        cluster.join();
+        world.runFor(admitted ? millis(5_000) : 0);
+        cluster.cutOff(List.of("n1", "n2"));
+
+        assertThat(countsAWriteAtTheFirstNode()).isEqualTo(admitted);
+    }
+
+    @Test
+    void aWriteInTheMajorityCountsHoweverManyNodesWaitInVainToBeAdmitted() {
+        world.runFor(millis(5_000));
+        cluster.cutOff(List.of("n2", cluster.join(), cluster.join()));
+
+        assertThat(countsAWriteAtTheFirstNode()).isTrue();
+    }
+
+    private boolean countsAWriteAtTheFirstNode() {
+        var counts = new AtomicBoolean();
         earshot.whenDue(Objects.requireNonNull(cluster.gatewayAt("n0")), nanos -> counts.set(true));
         world.runFor(2 * History.FRESH_NANOS);
-
-        assertThat(counts.get()).isEqualTo(undone);
+        return counts.get();
     }
 
     private void drainUntil(DrainRequest.Builder request, Predicate<NodeStatus> goal) {

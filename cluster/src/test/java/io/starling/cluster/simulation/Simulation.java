@@ -6,6 +6,7 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.DeletionCheck;
 import io.starling.cluster.port.Reply;
@@ -107,7 +108,7 @@ final class Simulation {
         var deletions = new DeletionCheck(world, this::nodes);
         world.network().tap((from, to, message) -> {
             message.getCuts().getSteps().getStepsList().forEach(deletions::onStep);
-            observe(message);
+            observe(to, message);
             Envelope passed = tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
             // A planted bug stands for a lying disk, which is for the other checks to find.
             spreadChecks.forEach(check -> check.observe(from.node(), passed == null ? message : passed));
@@ -171,7 +172,8 @@ final class Simulation {
         return cluster.names();
     }
 
-    private void observe(Envelope message) {
+    private void observe(Address to, Envelope message) {
+        cluster.observe(to, message);
         history.steps.observe(message);
         tenants.forEach(tenant -> tenant.history.steps.observe(message));
         digests.observe(message);
