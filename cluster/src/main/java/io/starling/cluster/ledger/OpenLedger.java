@@ -162,7 +162,9 @@ final class OpenLedger {
     }
 
     void onSieve(Address from, SieveMessage question) {
-        env.send(from, SieveAnswers.answer(question, copies, fences.spaces));
+        env.send(
+                from,
+                SieveAnswers.answer(question, copies, fences.spaces, env.level().current()));
     }
 
     void onRescue(RescueMessage ask) {

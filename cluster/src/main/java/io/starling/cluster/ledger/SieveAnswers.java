@@ -11,9 +11,10 @@ import io.starling.model.SpacePrefix;
 final class SieveAnswers {
     private SieveAnswers() {}
 
-    static Envelope answer(SieveMessage asked, ShardCopies copies, SpaceService spaces) {
+    static Envelope answer(SieveMessage asked, ShardCopies copies, SpaceService spaces, int level) {
         var findings = SieveMessage.newBuilder().setAsker(asked.getAsker());
         var row = new Row();
+        row.format = level;
         row.limit = asked.getGrowthLimit();
         for (SieveQuestion question : asked.getQuestionsList()) {
             ShardCopy copy = copies.get(question.getShard());

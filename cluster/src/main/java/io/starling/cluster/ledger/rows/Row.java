@@ -106,6 +106,13 @@ public final class Row {
 
     public final FieldSet fields = new FieldSet();
 
+    /** For a removal that a table makes by itself. No batch gives its format, so it follows no later rule at any level. */
+    public static Row ofTheTable() {
+        var row = new Row();
+        row.format = Level.SIX;
+        return row;
+    }
+
     /** Whether the release that logged this row had that rule. */
     public boolean follows(RowRule rule) {
         return format >= rule.since;

@@ -42,7 +42,9 @@ public final class RowResult {
         TOO_MANY_FIELDS("fields would take the object over the limit of " + Limits.FIELDS
                 + " fields from marks, or add over that of " + Limits.TAGS + " marks; drop some first"),
         TOO_MANY_CROSSINGS("the line from the object's last position passes the limit of " + FenceRules.CROSSED
-                + " crossed fences; send positions along the way, or remove the object first");
+                + " crossed fences; send positions along the way, or remove the object first"),
+        UNPROVED("the write is so late that the cluster no longer knows whether another had its seq, and it would set"
+                + " or end the object's tags, fields or marks; leave it out, or send what still holds with a new seq");
 
         private final String error;
 

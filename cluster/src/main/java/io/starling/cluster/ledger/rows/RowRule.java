@@ -59,7 +59,10 @@ public enum RowRule {
     WEIGHED_RELEASES(6),
 
     /** A report is refused once its space is deleted, even if its object has yet to be cleared away. */
-    DELETED_AT_ONCE(6);
+    DELETED_AT_ONCE(6),
+
+    /** An object notes the versions that it has had, and a late write changes something only if they prove it the first with its own. */
+    PROVED_FIRST(7);
 
     final int since;
 

@@ -73,6 +73,9 @@ final class Effects {
     }
 
     private void change(Table table, int slot, Row row, byte[] bytes) {
+        if (slot != IdIndex.ABSENT && !row.follows(RowRule.PROVED_FIRST)) {
+            table.versions.forgetUsed(slot);
+        }
         switch (row.op) {
             case Write.Op.UPDATE_VALUE -> reports.update(table, slot, row, bytes);
             case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
@@ -88,7 +91,7 @@ final class Effects {
         if (!table.fences.hasTimeFor(slot) || !table.fences.settle(slot)) {
             return;
         }
-        var removal = new Row();
+        Row removal = Row.ofTheTable();
         removal.epoch = table.pages.record(slot).epoch();
         removal.seq = table.pages.record(slot).seq();
         table.fences.beforeChange(slot);

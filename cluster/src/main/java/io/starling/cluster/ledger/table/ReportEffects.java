@@ -5,6 +5,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.ledger.table.UsedVersions.Use;
 import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.model.Limits;
@@ -109,21 +110,17 @@ final class ReportEffects {
         if (row.hasFields) {
             join.takeFields(Version.of(row), row.fields);
         }
-        if (join.hasTaken() && losesTie(table, slot, row)) {
-            turnAway(table, slot, row, repeats);
-            return;
-        } else if (join.hasTaken()) {
-            boolean mayBeForgotten = row.follows(RowRule.HORIZON_OF_REUSED_IDS) || bringsAFirstPart(table, slot, row);
-            if (mayBeForgotten && isBehindHorizon(table, row, bytes)) {
-                exceptions.invalid(RowResult.Fault.FORGOTTEN);
-                return;
-            } else if (!join.fits(row)) {
-                exceptions.refuse(table, slot, row);
-                return;
-            }
-            save(table, slot, join);
+        Use use = useOf(table, slot, row, join);
+        boolean mayApply = join.hasTaken() && use != Use.USED;
+        if (mayApply
+                && (row.follows(RowRule.HORIZON_OF_REUSED_IDS) || bringsAFirstPart(table, slot, row))
+                && isBehindHorizon(table, row, bytes)) {
+            exceptions.invalid(RowResult.Fault.FORGOTTEN);
+        } else if (mayApply && use == Use.UNUSED && !join.fits(row)) {
+            exceptions.refuse(table, slot, row);
+        } else {
+            settleLate(table, slot, row, join, use, repeats);
         }
-        exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
     }
 
     private static boolean repeats(Table table, int slot, Row row, byte[] bytes) {
@@ -149,15 +146,36 @@ final class ReportEffects {
                 && (!ahead || shifted || record.applied() < table.unnoted.until());
     }
 
-    /** For a late write that would change something: whether another has taken its version. */
-    private static boolean losesTie(Table table, int slot, Row row) {
-        return row.follows(RowRule.FIRST_STAYS) && table.versions.isTaken(slot, Version.of(row));
+    /** Whether another write has had the version of a late one that would change something, if only a part's version. */
+    private static Use useOf(Table table, int slot, Row row, Join join) {
+        return join.hasTaken() && row.follows(RowRule.FIRST_STAYS) ? table.versions.useOf(slot, row) : Use.UNUSED;
     }
 
-    /** Its retries will get the same. */
-    private void turnAway(Table table, int slot, Row row, boolean repeats) {
-        table.versions.ties.add(slot, Ties.NONE.with(Version.of(row)), row.limit);
+    /** Only the first write with its version may change anything, and none is silently left out that might be the first. */
+    private void settleLate(Table table, int slot, Row row, Join join, Use use, boolean repeats) {
+        Version version = Version.of(row);
+        if (use == Use.UNKNOWN) {
+            exceptions.invalid(RowResult.Fault.UNPROVED);
+            return;
+        } else if (use == Use.UNUSED && join.hasTaken()) {
+            save(table, slot, join);
+        }
+        if (!row.follows(RowRule.PROVED_FIRST)) {
+            if (use == Use.USED) {
+                table.versions.ties.add(slot, Ties.NONE.with(version), row.limit);
+            }
+        } else if (!table.versions.isInItsRow(slot, version)) {
+            noteUse(table, slot, version);
+        }
         exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
+    }
+
+    private static void noteUse(Table table, int slot, Version version) {
+        UsedVersions used = table.versions.used(slot);
+        if (used.useOf(version) == Use.UNUSED) {
+            table.pages.beforeChange(slot);
+            table.versions.setUsed(slot, used.with(UsedVersions.only(version)));
+        }
     }
 
     private void save(Table table, int slot, Join join) {
@@ -195,13 +213,11 @@ final class ReportEffects {
         var join = new Join(table, slot);
         join.takeRemoval(removal);
         boolean repeats = !overtaken && record.state() == ObjectRecord.REMOVED;
-        if (join.hasTaken() && losesTie(table, slot, row)) {
-            turnAway(table, slot, row, repeats);
-            return;
-        } else if (join.hasTaken() && overtaken && row.follows(RowRule.VERSIONED_LABELS)) {
-            save(table, slot, join);
+        if (row.follows(RowRule.FIRST_STAYS) || (overtaken && row.follows(RowRule.VERSIONED_LABELS))) {
+            settleLate(table, slot, row, join, useOf(table, slot, row, join), repeats);
+        } else {
+            exceptions.passOver(repeats, record, table.snapshot);
         }
-        exceptions.passOver(repeats, record, table.snapshot);
     }
 
     private static LabelSet withoutMarks(LabelSet labels) {

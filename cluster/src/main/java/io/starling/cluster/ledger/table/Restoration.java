@@ -7,6 +7,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.fences.Testimony;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one object of a backup back, from level 6 on. */
@@ -32,6 +33,9 @@ final class Restoration {
     private final StoredObject stored;
     private final Join join;
     private final boolean isNewer;
+
+    /** Whether the backup's reports and removals count as this object's. */
+    private final boolean takes;
 
     /** Whether the object will have only what other spaces' backups have reported. */
     private final boolean restored;
@@ -76,7 +80,7 @@ final class Restoration {
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));
         boolean another = !anew && (mayBeTheNext || isOfAnotherObject(mayHaveEnded));
-        boolean takes = !another && (!mayHaveEnded || stored.getRevive());
+        takes = !another && (!mayHaveEnded || stored.getRevive());
         boolean harms = tried.shows() || ((isNewer || mayBeTheNext) && (stored.getPlaced() || table.isPresent(found)));
         join = takes ? tried : new Join(table, found);
         moves = takes && (isNewer || (anew && !isStored()));
@@ -117,6 +121,7 @@ final class Restoration {
         if (moves && !isNewer) {
             table.horizon.add(row, record(), record().applied(), table.slots);
         }
+        UsedVersions used = anew ? UsedVersions.NONE : table.versions.used(found);
         boolean shows = join.saveParts(slot);
         if (moves) {
             effects.replaceReport(table, slot, row, stored, shows);
@@ -130,7 +135,9 @@ final class Restoration {
         if (moves || join.hasTaken() || hasItsVersion(slot)) {
             table.versions.ties.add(slot, Ties.of(stored.getTies()), row.limit);
         }
-        if (moves && stored.getTies().hasInARowFrom()) {
+        if (takes && row.follows(RowRule.PROVED_FIRST)) {
+            table.versions.setUsed(slot, used.with(UsedVersions.of(stored)));
+        } else if (moves && stored.getTies().hasInARowFrom()) {
             table.versions.setInARowFrom(slot, stored.getTies().getInARowFrom());
         }
         table.pages.record(slot).setRestored(restored);

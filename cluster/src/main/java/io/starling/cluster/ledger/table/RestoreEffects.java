@@ -156,7 +156,7 @@ final class RestoreEffects {
     void replaceReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {
         restoreReport(table, slot, row, stored, labelsChanged);
         if (!stored.hasSeq()) {
-            reports.unplace(table, slot, new Row(), 0);
+            reports.unplace(table, slot, Row.ofTheTable(), 0);
             table.pages.record(slot).unreport();
         }
     }

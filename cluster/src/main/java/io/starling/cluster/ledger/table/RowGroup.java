@@ -49,6 +49,9 @@ final class RowGroup {
         if (table.versions.hasTagsBehind()) {
             sum += table.versions.touchTags(numbers, findLeavingTags(table, count));
         }
+        if (table.versions.trails.takesPages()) {
+            sum += table.versions.trails.touch(numbers, findSkipping(table, count));
+        }
         if (sheet.uses(Columns.LIST) && table.labelSets.areMany()) {
             sum += table.labelSets.touch(numbers, findLabels(table, count));
         }
@@ -120,6 +123,20 @@ final class RowGroup {
                 int behind =
                         table.pages.chunk(slot)[table.pages.at(slot) + ObjectRecord.STATE] & ObjectRecord.TAGS_BEHIND;
                 found += (int) ((lists[row] & (behind - 1L)) >>> 63);
+            }
+        }
+        return found;
+    }
+
+    /** Lists the slots whose row skips a seq, and so adds to their trail. Returns how many. */
+    private int findSkipping(Table table, int count) {
+        int found = 0;
+        for (int row = 0; row < count; row++) {
+            int slot = slots[row];
+            if (slot != IdIndex.ABSENT) {
+                numbers[found] = slot;
+                long next = ObjectRecord.reportedSeq(table.pages.chunk(slot), table.pages.at(slot)) + 1;
+                found += (int) ((next - sheet.get(Columns.SEQ, row, 0)) >>> 63);
             }
         }
         return found;

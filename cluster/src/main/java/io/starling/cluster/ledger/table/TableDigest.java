@@ -29,6 +29,7 @@ public final class TableDigest implements AutoCloseable {
     /** Null below level 6. */
     private final @Nullable Versions versions;
 
+    private final int level;
     private final int keyRuns;
     private int keyRun;
     private int slot;
@@ -36,6 +37,7 @@ public final class TableDigest implements AutoCloseable {
 
     /** The table must have reached its last step, so that no expired mark is left in it. */
     public TableDigest(Table table, int level) {
+        this.level = level;
         image = TableImage.withoutVersions(table);
         versions = level >= Level.SIX ? table.versions.frozen(image::record) : null;
         keyRuns = level >= Level.SIX ? image.keyRuns() : 0;
@@ -102,6 +104,9 @@ public final class TableDigest implements AutoCloseable {
         hash = extend(extend(hash, all.ofFields(slot)), all.ofLastRemoval(slot));
         if (image.labelSet(record.labels()).hasMarks()) {
             hash = extend(hash, all.of(Versions.Part.MARKS, slot));
+        }
+        if (level >= Level.SEVEN) {
+            hash = HashCommon.mix(hash + all.hashOfUsed(slot));
         }
         Ties ties = all.ties.of(slot);
         return ties.equals(Ties.NONE) ? hash : hash + hash(ties.stored());

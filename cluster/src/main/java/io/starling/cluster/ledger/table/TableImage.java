@@ -175,6 +175,7 @@ public final class TableImage implements AutoCloseable {
             pageRows = pageRows == null ? new PageRows() : pageRows;
             part.getPageBuilder().setRows(pageRows.save(page, slots(), records, versions, fields));
             versions.ties.save(page, part.getPageBuilder());
+            versions.trails.save(page, part.getPageBuilder());
         } else if (page < pageParts + keys.size()) {
             part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
         } else {
@@ -220,6 +221,7 @@ public final class TableImage implements AutoCloseable {
             } else {
                 rows.load(page, pages.get(page).getRows(), table);
                 table.versions.ties.load(pages.get(page));
+                table.versions.trails.load(page, pages.get(page));
             }
         }
         table.horizon.load(forgotten, head.getUntracedUntil());

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The versions under which one object has turned away a second, different write. Once a newer report is stored, a retry of
+ * The versions under which one object has turned away a second, different write below level 7. Once a newer report is stored, a retry of
  * that write would pass for one that is merely late.
  *
  * @param versions oldest first

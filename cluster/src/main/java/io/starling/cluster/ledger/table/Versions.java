@@ -5,6 +5,8 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.ledger.table.UsedVersions.Use;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -50,6 +52,10 @@ final class Versions {
     private static final int SENT_FIX_COLUMN = 12;
 
     final TableTies ties;
+    final Trails trails;
+
+    /** Refilled for each report that skips a seq. */
+    private final Trail trail = new Trail();
 
     /**
      * A version takes two: how far its epoch is below the record's, which is seldom anything, and its seq plus one. Their order
@@ -60,12 +66,13 @@ final class Versions {
     private final IntFunction<ObjectRecord> records;
 
     Versions(IntFunction<ObjectRecord> records) {
-        this(records, new TableTies());
+        this(records, new TableTies(), new Trails());
     }
 
-    private Versions(IntFunction<ObjectRecord> records, TableTies ties) {
+    private Versions(IntFunction<ObjectRecord> records, TableTies ties, Trails trails) {
         this.records = records;
         this.ties = ties;
+        this.trails = trails;
         Arrays.setAll(columns, column -> new SlotColumn());
     }
 
@@ -143,16 +150,64 @@ final class Versions {
         columns[EARLIER_LIVES_COLUMN].set(slot, snapshot);
     }
 
-    /** Whether a report or removal with this version is known to have applied. */
-    boolean isTaken(int slot, Version version) {
-        return version.equals(records.apply(slot).version())
+    /** Whether another report or removal has had the row's version. Below level 7 that is guessed where it is not known. */
+    Use useOf(int slot, Row row) {
+        Version version = Version.of(row);
+        if (version.equals(records.apply(slot).version())
                 || version.equals(of(Part.TAGS, slot))
                 || version.equals(ofFields(slot))
-                || isInItsRow(slot, version)
-                || ties.of(slot).has(version);
+                || isInItsRow(slot, version)) {
+            return Use.USED;
+        } else if (!row.follows(RowRule.PROVED_FIRST)) {
+            return ties.of(slot).has(version) ? Use.USED : Use.UNUSED;
+        }
+        return ties.of(slot).versions().contains(version)
+                ? Use.USED
+                : used(slot).useOf(version);
     }
 
-    private boolean isInItsRow(int slot, Version version) {
+    UsedVersions used(int found) {
+        if (found == IdIndex.ABSENT || records.apply(found).state() == ObjectRecord.UNREPORTED) {
+            return UsedVersions.NONE;
+        }
+        ObjectRecord record = records.apply(found);
+        return UsedVersions.read(
+                new UsedVersions.Run(record.epoch(), firstInARow(found, record.page, record.at), record.seq()),
+                trail.set(trails.low(found), trails.high(found)));
+    }
+
+    /** As {@link #set}. The newest of them is that of the stored report or removal, if there is one. */
+    void setUsed(int slot, UsedVersions used) {
+        if (used.runs().isEmpty()) {
+            return;
+        }
+        UsedVersions.Run newest = used.runs().get(0);
+        if (newest.first() < newest.last()) {
+            setInARowFrom(slot, newest.first());
+        }
+        Trail earlier = used.trail();
+        trails.set(slot, earlier.low, earlier.high);
+    }
+
+    /** A row from below level 7 notes no version, so it leaves only the newest run known. */
+    void forgetUsed(int slot) {
+        trails.set(slot, 0, 0);
+    }
+
+    /** Of all that {@link #used} follows from, besides the record's version. */
+    long hashOfUsed(int slot) {
+        ObjectRecord record = records.apply(slot);
+        return HashCommon.mix(HashCommon.mix(trails.low(slot)) + trails.high(slot))
+                + firstInARow(slot, record.page, record.at);
+    }
+
+    private long firstInARow(int slot, byte[] page, int at) {
+        return ObjectRecord.areBehind(page, at, ObjectRecord.IN_A_ROW)
+                ? columns[ROW_AFTER_COLUMN].get(slot) + 1
+                : ObjectRecord.reportedSeq(page, at);
+    }
+
+    boolean isInItsRow(int slot, Version version) {
         ObjectRecord record = records.apply(slot);
         return record.isBehind(ObjectRecord.IN_A_ROW)
                 && version.epoch() == record.epoch()
@@ -162,6 +217,9 @@ final class Versions {
 
     /** Comes before a newer report or removal is stored, and notes what tells it from another with its version. Returns the record's bits for that. */
     int noteWrite(int slot, byte[] page, int at, Row row, boolean shifted) {
+        if (!row.follows(RowRule.PROVED_FIRST)) {
+            forgetUsed(slot);
+        }
         if (!row.follows(RowRule.FIRST_STAYS)) {
             return 0;
         }
@@ -175,8 +233,21 @@ final class Versions {
                 && row.op != Write.Op.RESTORE_VALUE;
         if (inARow && !ObjectRecord.areBehind(page, at, ObjectRecord.IN_A_ROW)) {
             columns[ROW_AFTER_COLUMN].set(slot, last - 1);
+        } else if (!inARow && row.follows(RowRule.PROVED_FIRST) && row.op != Write.Op.RESTORE_VALUE) {
+            endRun(slot, page, at, row, last);
         }
         return (shifted ? ObjectRecord.SHIFTED : 0) | (inARow ? ObjectRecord.IN_A_ROW : 0);
+    }
+
+    private void endRun(int slot, byte[] page, int at, Row row, long last) {
+        if (last < 0) {
+            trail.set(UsedVersions.NOTHING_EARLIER, 0);
+        } else {
+            trail.set(trails.low(slot), trails.high(slot));
+            UsedVersions.push(
+                    trail, ObjectRecord.epoch(page, at), firstInARow(slot, page, at), last, row.epoch, row.seq);
+        }
+        trails.set(slot, trail.low, trail.high);
     }
 
     long sentFixTime(int slot) {
@@ -217,6 +288,7 @@ final class Versions {
 
     void free(int slot) {
         ties.set(slot, Ties.NONE);
+        forgetUsed(slot);
         for (SlotColumn column : columns) {
             column.set(slot, 0);
         }
@@ -249,6 +321,9 @@ final class Versions {
         if (records.apply(slot).isBehind(ObjectRecord.IN_A_ROW)) {
             stored.getTiesBuilder().setInARowFrom(columns[ROW_AFTER_COLUMN].get(slot) + 1);
         }
+        if ((trails.low(slot) | trails.high(slot)) != 0) {
+            stored.getTiesBuilder().setTrailLow(trails.low(slot)).setTrailHigh(trails.high(slot));
+        }
     }
 
     /** As {@link #set}. */
@@ -258,7 +333,7 @@ final class Versions {
     }
 
     long bytes() {
-        long bytes = ties.weight();
+        long bytes = ties.weight() + trails.bytes();
         for (SlotColumn column : columns) {
             bytes += column.bytes();
         }
@@ -267,7 +342,7 @@ final class Versions {
 
     /** The versions as they are now, for these records of the same moment. */
     Versions frozen(IntFunction<ObjectRecord> kept) {
-        var copy = new Versions(kept, ties.frozen());
+        var copy = new Versions(kept, ties.frozen(), trails.frozen());
         Arrays.setAll(copy.columns, column -> columns[column].frozen());
         return copy;
     }

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.INVALID;
 import static io.starling.api.v1.Outcome.REFUSED;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What reports, removals and restores do that are no newer than the stored report. */
@@ -28,27 +31,32 @@ class LateWritesTest {
 
     private final TestTable table = new TestTable();
 
-    @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3})
-    void anyOrderOfReportsAndRemovalsEndsAsTheirOwnOrderDoes(long seed) {
+    private record Delivery(List<Write> arrivals, List<Write> invalid) {}
+
+    @ParameterizedTest(name = "seed {0}, level {1}")
+    @CsvSource({"1, 6", "2, 6", "3, 6", "1, 7", "2, 7", "3, 7"})
+    void anyOrderOfReportsAndRemovalsEndsAsTheirOwnOrderDoes(long seed, int level) {
         var random = new Random(seed);
         for (int trial = 0; trial < 300; trial++) {
             List<Write> life = life(random);
-            var inOrder = new TestTable();
-            inOrder.write(BAN);
-            inOrder.apply(life);
             var shuffled = new TestTable();
+            shuffled.format = level;
             shuffled.write(BAN);
 
-            List<Write> arrivals = deliver(life, shuffled, random);
+            Delivery delivery = deliver(life, shuffled, random);
 
-            assertThat(timeless(shuffled)).as("%s", arrivals).isEqualTo(timeless(inOrder));
+            var inOrder = new TestTable();
+            inOrder.write(BAN);
+            inOrder.apply(life.stream()
+                    .filter(write -> !delivery.invalid.contains(write))
+                    .toList());
+            assertAlike(shuffled, inOrder, life, delivery);
         }
     }
 
-    @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3})
-    void aBackupStandsForTheWritesBeforeItWheneverItIsRestored(long seed) {
+    @ParameterizedTest(name = "seed {0}, level {1}")
+    @CsvSource({"1, 6", "2, 6", "3, 6", "1, 7", "2, 7", "3, 7"})
+    void aBackupStandsForTheWritesBeforeItWheneverItIsRestored(long seed, int level) {
         var random = new Random(seed);
         for (int trial = 0; trial < 300; trial++) {
             List<Write> life = life(random);
@@ -60,14 +68,17 @@ class LateWritesTest {
             lost.apply(before);
             // The new cluster may read its queue again from before the backup.
             List<Write> writes = new ArrayList<>(life.subList(random.nextInt(saved + 1), life.size()));
-            Write restore = TestTable.restoring(lost.object("car"));
+            Write restore = TestTable.restoring(level == Level.SIX ? lost.object("car") : lost.exported());
             writes.add(restore);
-            lost.apply(life.subList(saved, life.size()));
             var rebuilt = new TestTable();
+            rebuilt.format = level;
 
-            List<Write> arrivals = deliver(writes, rebuilt, random);
+            Delivery delivery = deliver(writes, rebuilt, random);
 
-            assertThat(timeless(rebuilt)).as("%s", arrivals).isEqualTo(timeless(lost));
+            life.subList(saved, life.size()).stream()
+                    .filter(write -> !delivery.invalid.contains(write))
+                    .forEach(write -> lost.apply(List.of(write)));
+            assertAlike(rebuilt, lost, life, delivery);
         }
     }
 
@@ -134,7 +145,7 @@ class LateWritesTest {
             default -> {}
         }
         if (fate.startsWith("is restored")) {
-            target.apply(List.of(TestTable.restoring(table.object("car"))));
+            target.apply(List.of(TestTable.restoring(table.exported())));
         } else {
             table.write(REMOVE + 0);
             assertThat(table.object("car").getMarksList()).contains("banned");
@@ -224,18 +235,29 @@ class LateWritesTest {
         return life;
     }
 
-    /** Applies the writes in any order, some twice, and with checkpoints between them. Returns that order. */
-    private static List<Write> deliver(List<Write> writes, TestTable target, Random random) {
+    /** Applies the writes in any order, some twice, and with checkpoints between them. */
+    private static Delivery deliver(List<Write> writes, TestTable target, Random random) {
         List<Write> arrivals = new ArrayList<>(writes);
         writes.stream().filter(write -> random.nextInt(3) == 0).forEach(arrivals::add);
         Collections.shuffle(arrivals, random);
+        List<Write> invalid = new ArrayList<>();
         for (Write write : arrivals) {
-            target.apply(List.of(write));
+            if (target.apply(List.of(write)).get(0).outcome() == INVALID) {
+                invalid.add(write);
+            }
             if (random.nextInt(8) == 0) {
                 target.reload();
             }
         }
-        return arrivals;
+        return new Delivery(arrivals, invalid);
+    }
+
+    /** Only the highest seq can fill a trail within so few writes. A write that is called invalid must be as if it was never sent. */
+    private static void assertAlike(TestTable actual, TestTable expected, List<Write> life, Delivery delivery) {
+        if (actual.format == Level.SIX || life.stream().allMatch(write -> write.getSeq() < Long.MAX_VALUE)) {
+            assertThat(delivery.invalid).isEmpty();
+        }
+        assertThat(timeless(actual)).as("%s", delivery).isEqualTo(timeless(expected));
     }
 
     private static StoredObject timeless(TestTable target) {

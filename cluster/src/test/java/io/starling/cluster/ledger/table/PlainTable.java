@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -33,14 +32,12 @@ final class PlainTable {
 
     private long down;
 
-    /** For each id, its stored report or removal, and the writes that would count but for another with their version. */
+    /** For each id, its stored report or removal. */
     private final Map<String, Write> newest = new HashMap<>();
 
-    private final Map<String, NavigableSet<Write>> losers = new HashMap<>();
     private final Map<String, Write> lastRemoval = new HashMap<>();
 
-    /** For each id, the reports and removals that have applied since the last gap in its seqs. */
-    private final Map<String, NavigableSet<Write>> inARow = new HashMap<>();
+    private final Map<String, PlainVersions> versions = new HashMap<>();
 
     private record Claim(Write write, Result result, long served) {}
 
@@ -87,13 +84,14 @@ final class PlainTable {
                 (write.hasTags() || removes) && earlier.stream().allMatch(other -> ORDER.compare(write, other) > 0);
         Write removal = lastRemoval.get(write.getId());
         boolean counts = removes ? removal == null || ORDER.compare(write, removal) > 0 : hasNewestTags;
-        NavigableSet<Write> lost = losers.computeIfAbsent(write.getId(), id -> new TreeSet<>(ORDER));
-        NavigableSet<Write> row = inARow.computeIfAbsent(write.getId(), id -> new TreeSet<>(ORDER));
+        PlainVersions used = versions.computeIfAbsent(write.getId(), id -> new PlainVersions());
+        var version = new Version(write.getEpoch(), write.getSeq());
         boolean ties = order == 0 || (!earlier.isEmpty() && ORDER.compare(write, earlier.get(earlier.size() - 1)) == 0);
-        if (counts && (ties || lost.contains(write) || row.contains(write))) {
-            lost.add(write);
-            counts = false;
+        counts &= !ties && !used.has(version);
+        if (counts && !used.knows(version)) {
+            return Result.of(Outcome.INVALID, 0);
         }
+        used.add(version);
         if (counts && removes) {
             lastRemoval.put(write.getId(), write);
         }
@@ -103,10 +101,6 @@ final class PlainTable {
         if (order <= 0) {
             return late(before, write, counts && hasNewestTags, counts && removes, snapshot);
         }
-        if (write.getEpoch() != before.getEpoch() || write.getSeq() != before.getSeq() + 1) {
-            row.clear();
-        }
-        row.add(write);
         newest.put(write.getId(), write);
         var after = StoredObject.newBuilder()
                 .setId(write.getId())

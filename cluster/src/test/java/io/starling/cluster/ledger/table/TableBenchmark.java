@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /**
  * Times packing and applying at the full load: 64 tables of 62,500 ids, and a cut of 8 ms from five writers. The
  * caches are emptied before each cut, as a node's other threads would. Run by hand, with the names of some fleets.
- * Reports have handles, unless the property {@code ids} is true.
+ * Reports have handles, unless the property {@code ids} is true. Their seqs have gaps, as a clock's do, unless {@code counters} is.
  */
 final class TableBenchmark {
     private static final int TABLES = 64;
@@ -33,6 +33,8 @@ final class TableBenchmark {
     private static final int CUT_ROWS = TABLES * WRITERS * ENTRY_ROWS;
     private static final int CUTS = 400;
     private static final boolean HANDLES = !Boolean.getBoolean("ids");
+
+    private static final boolean COUNTERS = Boolean.getBoolean("counters");
 
     private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
             "rush",
@@ -60,6 +62,7 @@ final class TableBenchmark {
     private final Fleet fleet;
     private final SplittableRandom random = new SplittableRandom(1);
     private final boolean[][] free = new boolean[TABLES][IDS];
+    private final int[][] counters = new int[TABLES][IDS];
     private final RowWriter writer = new RowWriter();
     private final Sheet sheet = new Sheet();
     private final byte[] request = new byte[1 << 20];
@@ -176,7 +179,11 @@ final class TableBenchmark {
                     .setMark(mark)
                     .build();
         }
-        var write = Write.newBuilder().setId(name).setSeq(++seq).setTtlSeconds(30);
+        seq++;
+        var write = Write.newBuilder()
+                .setId(name)
+                .setSeq(COUNTERS ? ++counters[shard][id] : seq)
+                .setTtlSeconds(30);
         write.setLon(13.4 + random.nextDouble(1e-4)).setLat(52.5 + random.nextDouble(1e-4));
         if (fleet.speeds) {
             write.setSpeed(random.nextInt(30)).setHeading(random.nextInt(360));

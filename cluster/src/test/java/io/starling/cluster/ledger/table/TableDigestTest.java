@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Level;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +30,21 @@ class TableDigestTest {
 
         assertThat(digest(copies.get(0), Level.FIVE)).isEqualTo(digest(copies.get(1), Level.FIVE));
         assertThat(digest(copies.get(0), Level.SIX)).isNotEqualTo(digest(copies.get(1), Level.SIX));
+    }
+
+    @Test
+    void theSeqsThatAnObjectHasHadAreComparedFromLevelSevenOn() {
+        List<TestTable> copies = List.of(new TestTable(), new TestTable());
+        for (int i = 0; i < 2; i++) {
+            copies.get(i).write("id:'a' seq:9 lon:1 lat:2", "id:'a' seq:%d lon:1 lat:2".formatted(3 + i));
+        }
+
+        assertThat(digest(copies.get(0), Level.SIX)).isEqualTo(digest(copies.get(1), Level.SIX));
+        long before = digest(copies.get(0), Level.SEVEN);
+        copies.get(0).reload();
+        assertThat(digest(copies.get(0), Level.SEVEN))
+                .isEqualTo(before)
+                .isNotEqualTo(digest(copies.get(1), Level.SEVEN));
     }
 
     private static long digest(TestTable copy, int level) {

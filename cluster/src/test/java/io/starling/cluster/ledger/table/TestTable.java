@@ -162,6 +162,13 @@ final class TestTable implements ShardWatcher {
                 .orElse(StoredObject.getDefaultInstance());
     }
 
+    /** As a backup has the first object. */
+    StoredObject exported() {
+        try (TableImage image = table.image()) {
+            return image.exported(0, snapshot).orElseThrow();
+        }
+    }
+
     @Override
     public void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7) {
         heard.add((labelsChanged ? "labels " : "place ") + key);

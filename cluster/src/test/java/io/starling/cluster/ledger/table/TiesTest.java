@@ -3,17 +3,18 @@ package io.starling.cluster.ledger.table;
 import static com.google.common.base.Preconditions.checkState;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.INVALID;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two different writes with one version, the first stays. */
 class TiesTest {
@@ -109,8 +110,10 @@ class TiesTest {
                 .containsExactly(APPLIED, SUPERSEDED);
     }
 
-    @Test
-    void aSenderThatAlwaysTiesTakesBoundedMemory() {
+    @ParameterizedTest
+    @ValueSource(ints = {Level.SIX, Level.SEVEN})
+    void aSenderThatAlwaysTiesTakesBoundedMemory(int level) {
+        table.format = level;
         table.write(REPORT + "seq:1 tags{values:'taxi'}");
         tie(1, 200);
         long weight = table.table.weight();
@@ -123,21 +126,13 @@ class TiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-13: an object tells only its last 128 ties apart",
-            withExceptions = AssertionError.class)
-    void aLateWriteBeforeAnyNumberOfTiesStillCounts() {
+    void aLateWriteBeforeAnyNumberOfTiesIsNotSilentlyDropped() {
         tie(1, 1000);
 
-        table.write(REPORT + "seq:3 tags{values:'busy'}");
-
-        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+        assertThat(table.write(REPORT + "seq:3 tags{values:'busy'}")).containsExactly(INVALID);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-13: an object does not know which seqs it had before its last gap",
-            withExceptions = AssertionError.class)
     void aLoserChangesNothingThoughItFirstComesAfterAGap() {
         table.write(REPORT + "seq:4 tags{values:'taxi'}", REPORT + "seq:5", REPORT + "seq:9");
 
@@ -146,8 +141,10 @@ class TiesTest {
         assertThat(table.object("car").getTagsList()).containsExactly("taxi");
     }
 
-    @Test
-    void aFleetThatAlwaysTiesLeavesRoomForOthers() {
+    @ParameterizedTest
+    @ValueSource(ints = {Level.SIX, Level.SEVEN})
+    void aFleetThatAlwaysTiesLeavesRoomForOthers(int level) {
+        table.format = level;
         table.limit = GrowthLimit.of(100 << 10, true);
         for (int seq = 0; seq < 300; seq += 2) {
             for (int car = 0; car < 100; car++) {
