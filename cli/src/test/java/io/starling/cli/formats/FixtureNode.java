@@ -6,7 +6,6 @@ import io.starling.api.v1.InitRequest;
 import io.starling.cli.remote.NodeCaller;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Retention;
@@ -25,7 +24,6 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -43,18 +41,9 @@ final class FixtureNode implements AutoCloseable {
     private final ApiServer server;
 
     FixtureNode(Path data) throws IOException {
-        this(data, opened -> Level.unstored());
-    }
-
-    /** On the folder of release 0.6.0, before {@code starling upgrade}. */
-    static FixtureNode atLevelFive(Path data) throws IOException {
-        unzip(Path.of("src/test/formats/0.6.0/data.zip"), data);
-        return new FixtureNode(data, opened -> opened.level("test"));
-    }
-
-    private FixtureNode(Path data, Function<DataFolder, Level> level) throws IOException {
         boolean isNew = !Files.exists(data.resolve("sequencer"));
         folder = DataFolder.open(data, "starling", NAME);
+        folder.adopt();
         platform = new ThreadPlatform(
                 new Transport("starling", NAME, null), 2, folder::diskOf, actor -> new NoMeters(), (actor, failure) -> {
                     throw new AssertionError(actor + " failed", failure);
@@ -71,7 +60,7 @@ final class FixtureNode implements AutoCloseable {
                 FOR_EVER);
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(
-                Node.start(settings, platform, level.apply(folder), () -> {})
+                Node.start(settings, platform, folder.level("test"), () -> {})
                         .ports()
                         .orElseThrow(),
                 new ApiServer.Setup(anyPort, settings.api(), Access.open(), null, 1, new NoMeters(), () -> ""));

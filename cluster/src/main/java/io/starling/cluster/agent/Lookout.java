@@ -2,7 +2,9 @@ package io.starling.cluster.agent;
 
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.KnownVoters;
 import io.starling.cluster.wire.MemberMessage;
@@ -18,11 +20,13 @@ import java.util.concurrent.TimeUnit;
 public final class Lookout implements Actor {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private final Level level;
     private final long cluster;
     private final Set<String> asked = new TreeSet<>();
     private final Set<String> heard = new TreeSet<>();
 
     private volatile boolean found;
+    private volatile boolean foundLevel;
     private volatile Census census;
 
     /** The newest voters that any of the nodes that were heard knows of. Those include this one. */
@@ -36,12 +40,18 @@ public final class Lookout implements Actor {
      */
     public Lookout(Env env, Collection<String> nodes, KnownVoters voters, long named) {
         cluster = new Affiliation(env.disk(), env.notes(), named).stored();
+        level = env.level();
         asked.addAll(nodes);
         asked.addAll(NamesFile.read(env.disk(), NamesFile.VOTERS));
         asked.addAll(voters.getNamesList());
         heard.add(env.self().node());
         census = new Census(voters, Set.copyOf(heard));
         env.repeat(PERIOD_NANOS, () -> seek(env));
+    }
+
+    /** Whether the node with this agent's folder has ever been a member. */
+    public static boolean hasCluster(Disk disk) {
+        return Affiliation.storedOn(disk) != 0;
     }
 
     /** Any thread may ask. */
@@ -54,9 +64,14 @@ public final class Lookout implements Actor {
         return cluster != 0;
     }
 
-    /** Whether a member that runs has answered or called. Any thread may ask. */
+    /** Whether a member has answered or called, other than at an outdated level. Any thread may ask. */
     public boolean hasFoundMember() {
         return found;
+    }
+
+    /** Whether one has done so at a level that is not outdated. Any thread may ask. */
+    public boolean hasFoundLevel() {
+        return foundLevel;
     }
 
     @Override
@@ -65,7 +80,8 @@ public final class Lookout implements Actor {
         if (hasCluster()
                 && message.getCluster() == cluster
                 && !message.getMember().hasSeek()) {
-            found = true;
+            foundLevel |= !level.isOutdated(message.getLevel());
+            found |= foundLevel || message.getLevel() == 0;
         }
         KnownVoters newest = census.voters();
         if (message.getCluster() == cluster && message.getMember().hasSeek()) {

@@ -2,12 +2,15 @@ package io.starling.cluster.env;
 
 import io.starling.cluster.wire.Envelope;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps clusters apart. Whatever a node's actors send to another node names their cluster, and they get only what
  * names the same one. An address proves nothing, since another cluster may run where a member once did.
  *
  * <p>Each message also names its sender's {@link Level}, so that no node gets anything of a level before its folder has it.
+ * A node that awaits a level names none. It takes no part in a cluster that still runs at an outdated one, so such a cluster
+ * elects a leader of this release only once most of its voters run this release.
  */
 public final class Border implements Spawner {
     private final Spawner platform;
@@ -18,10 +21,10 @@ public final class Border implements Spawner {
 
     private volatile long cluster;
 
-    /** Until then its level is only that of a new folder, which must raise nobody's. */
     private volatile boolean joined;
 
     private volatile boolean held;
+    private volatile boolean warned;
 
     public Border(Spawner platform, Level level) {
         this.platform = platform;
@@ -69,6 +72,25 @@ public final class Border implements Spawner {
         };
     }
 
+    /** A recovery must find such a sender, so that it does not give up a node that runs. */
+    private boolean keepsOut(Address from, Envelope message) {
+        boolean outdated = joined
+                && level.isAwaited()
+                && message.getLevel() != 0
+                && level.isOutdated(message.getLevel())
+                && !message.hasRescue();
+        if (outdated && !warned) {
+            warned = true;
+            LoggerFactory.getLogger(Border.class)
+                    .warn(
+                            "This node waits, since {} runs an earlier release at level {}. To upgrade, stop all nodes and"
+                                    + " start them on this release. To go back, start this node on the earlier release.",
+                            from.node(),
+                            message.getLevel());
+        }
+        return outdated;
+    }
+
     private final class Checked<A extends Actor> implements Actor {
         private final String self;
         private final A actor;
@@ -96,7 +118,7 @@ public final class Border implements Spawner {
                 }
             } else if (message.getCluster() == own) {
                 // Nothing of an unknown level is read. The agent's next message then stops the node.
-                if (message.getLevel() <= level.newest() || message.hasMember()) {
+                if ((message.getLevel() <= level.newest() || message.hasMember()) && !keepsOut(from, message)) {
                     level.raiseTo(message.getLevel());
                     actor.onMessage(from, message);
                 }
@@ -142,7 +164,7 @@ public final class Border implements Spawner {
                         to,
                         message.toBuilder()
                                 .setCluster(cluster)
-                                .setLevel(joined ? level.current() : 0)
+                                .setLevel(joined && !level.isAwaited() ? level.current() : 0)
                                 .build(),
                         traffic);
             }

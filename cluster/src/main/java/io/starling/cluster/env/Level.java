@@ -6,9 +6,12 @@ import java.util.function.IntConsumer;
 /**
  * The level at which a node speaks, writes and stores. A release knows its own level and the one before, and keeps to the
  * older until its cluster has committed the newer. So neighbouring releases run together. Any thread may use it.
+ *
+ * <p>A new folder, or one of a cluster that has skipped a release, is below both. Its node {@linkplain #isAwaited awaits}
+ * a level, and serves nobody until then.
  */
 public final class Level {
-    /** Earlier releases have only formats, and share a cluster with no other. */
+    /** The first level, of release 0.6.0. A new folder has it, so that any release with levels can take that over. */
     public static final int FIVE = 5;
 
     /** Of release 0.7.0. */
@@ -70,6 +73,22 @@ public final class Level {
         return current;
     }
 
+    /** Whether the node has yet to get a level at which its release runs. */
+    public boolean isAwaited() {
+        return isOutdated(current);
+    }
+
+    /** Whether this release reads the data of that level, but no longer runs at it. */
+    public boolean isOutdated(int level) {
+        return level < oldestOf(newest);
+    }
+
+    /** The level at which its cluster goes on. An outdated one has no release to go back to, so it takes the newest. */
+    public int onward() {
+        int level = current;
+        return isOutdated(level) ? newest : level;
+    }
+
     /** Takes a level that the cluster has committed. It is durable on return, and stops a node that does not know it. */
     public void raiseTo(int level) {
         if (level > current) {
@@ -82,11 +101,12 @@ public final class Level {
         Invariant.check(
                 runsAt(newest, level),
                 "The cluster is at level %d, and release %s runs at levels %d to %d. Start this node on the release that"
-                        + " the others run.",
+                        + " the others run%s.",
                 level,
                 release,
                 oldestOf(newest),
-                newest);
+                newest,
+                isOutdated(level) ? ", or stop all nodes and start them on this one" : "");
     }
 
     private synchronized void store(int level) {

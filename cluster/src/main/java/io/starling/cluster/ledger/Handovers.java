@@ -2,21 +2,13 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.shards.Masks;
-import io.starling.cluster.wire.EventsAsk;
-import io.starling.cluster.wire.EventsFrom;
-import io.starling.cluster.wire.EventsResult;
-import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.HandoverAsk;
 import io.starling.cluster.wire.HandoverReceipt;
 import io.starling.cluster.wire.LedgerMessage;
-import io.starling.cluster.wire.ShardEvents;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -32,7 +24,6 @@ final class Handovers {
 
     private final Env env;
     private final ShardCopies copies;
-    private final StepBacklog backlog;
     private final FenceService fences;
     private final IntConsumer delete;
     private final Map<Integer, Handover> byShard = new TreeMap<>();
@@ -45,9 +36,6 @@ final class Handovers {
         final Set<String> receipts = new HashSet<>();
         List<String> keepers = List.of();
 
-        /** By keeper, the snapshot up to which it has read through all events that this copy has. */
-        final Map<String, Long> shownThrough = new HashMap<>();
-
         Handover(long step, boolean wrong) {
             this.step = step;
             this.wrong = wrong;
@@ -59,8 +47,7 @@ final class Handovers {
         }
     }
 
-    Handovers(Env env, ShardCopies copies, StepBacklog backlog, FenceService fences, IntConsumer delete) {
-        this.backlog = backlog;
+    Handovers(Env env, ShardCopies copies, FenceService fences, IntConsumer delete) {
         this.env = env;
         this.copies = copies;
         this.fences = fences;
@@ -103,48 +90,6 @@ final class Handovers {
                     LedgerMessage.newBuilder()
                             .setHandoverAsk(
                                     HandoverAsk.newBuilder().setToken(token).setShards(shards))));
-            new TreeMap<>(byShard)
-                    .forEach((shard, handover) -> handover.keepers.forEach(keeper -> askToShow(keeper, shard)));
-        }
-    }
-
-    /**
-     * Release 0.6.0 sends no receipts, and a shard lacks a copy until its wrong one is replaced. So below level 6 a keeper
-     * may instead read through the events, for a channel that has none.
-     */
-    private void askToShow(String keeper, int shard) {
-        Handover handover = byShard.get(shard);
-        if (handover == null
-                || !handover.wrong
-                || env.level().current() >= Level.SIX
-                || backlog.stored() <= handover.step) {
-            return;
-        }
-        OptionalLong next = fences.store.events.log(shard).firstKept(handover.shownThrough.getOrDefault(keeper, 0L));
-        if (next.isEmpty()) {
-            end(shard);
-        } else {
-            var ask = EventsAsk.newBuilder()
-                    .setToken(token)
-                    .addShards(EventsFrom.newBuilder().setShard(shard).setAfter(next.getAsLong()));
-            Mail.toLedger(
-                    env,
-                    keeper,
-                    LedgerMessage.newBuilder()
-                            .setFences(FenceMessage.newBuilder().setEventsAsk(ask)));
-        }
-    }
-
-    void onShown(Address from, EventsResult result) {
-        for (ShardEvents shown : result.getShardsList()) {
-            int shard = shown.getFrom().getShard();
-            Handover handover = byShard.get(shard);
-            if (handover != null
-                    && result.getToken() == token
-                    && shown.getThrough() > handover.shownThrough.getOrDefault(from.node(), 0L)) {
-                handover.shownThrough.put(from.node(), shown.getThrough());
-                askToShow(from.node(), shard);
-            }
         }
     }
 

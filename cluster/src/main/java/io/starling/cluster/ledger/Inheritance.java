@@ -86,7 +86,7 @@ public final class Inheritance {
                                 || (alone && copy.step > step));
     }
 
-    /** Release 0.6.0 takes a gap for expiry, and would pass over the shard's earlier events. */
+    /** A succession that an earlier release stored at level 5 must come out as on the survivors that it has restarted. */
     private boolean marksLostEvents(int shard) {
         return succession.getSteps(shard) < 0
                 || (first.getReconfiguration().getLevel() >= Level.SIX

@@ -112,7 +112,7 @@ final class OpenLedger {
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
         upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
         salvage = new Salvage(env, lane, copies, backlog, checkpoints, fences);
-        handovers = new Handovers(env, copies, backlog, fences, this::delete);
+        handovers = new Handovers(env, copies, fences, this::delete);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
         tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
         copies.forEach(this::onOpened);
@@ -145,13 +145,7 @@ final class OpenLedger {
                     handovers.onReceipt(from, message.getHandoverReceipt());
                 }
             }
-            case FENCES -> {
-                if (!message.getFences().hasEventsResult()) {
-                    fences.onAsk(from, message.getFences());
-                } else if (!salvage.isHeld()) {
-                    handovers.onShown(from, message.getFences().getEventsResult());
-                }
-            }
+            case FENCES -> fences.onAsk(from, message.getFences());
             case FENCE_REPAIR -> fences.onRepair(from, message.getFenceRepair());
             case SPACES -> fences.spaces.onAsk(from, message.getSpaces().getAsk());
             case LOOKUP -> reads.onLookup(from, message.getLookup());

@@ -71,6 +71,9 @@ final class Salvage {
                         .setStep(copy.step)
                         .setSnapshot(copy.snapshot)
                         .setIds(copy.table.ids());
+                if (copy.table.fences.hasUnnamedVisits()) {
+                    remains.setUnnamedVisits(remains.getUnnamedVisits() | Masks.of(copy.shard));
+                }
                 remains.putEvents(copy.shard, fences.repair.remains(copy.shard, copy.table.fences.lastEvent()));
             }
         }

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.RowDictionary;
@@ -30,7 +31,7 @@ final class ShardCopy {
 
     /** The step of its checkpoint, or {@link #NONE}. */
     long saved = NONE;
-    /** A file is damaged, so it needs a checkpoint of this step or a later one at once. */
+    /** A file is damaged or outdated, so it needs a checkpoint of this step or a later one at once. */
     long unsoundThrough = NONE;
     /** The step that it would reach after a power cut, or {@link #NONE}. */
     long stored = NONE;
@@ -59,6 +60,9 @@ final class ShardCopy {
     long imageMet = Long.MAX_VALUE;
     /** The other nodes that keep the shard. */
     List<String> peers = List.of();
+
+    /** Its last step was from below level 6. */
+    private boolean outdated;
 
     ShardCopy(int shard, Table table, long step, long snapshot) {
         this.shard = shard;
@@ -92,6 +96,7 @@ final class ShardCopy {
                 snapshot,
                 next.getNumber(),
                 next.getSnapshot());
+        noteLevel(next);
         table.fences.use(catalog);
         table.onStep(snapshot, next);
         step = next.getNumber();
@@ -105,6 +110,15 @@ final class ShardCopy {
             newEvents.add(events);
         }
         return rows;
+    }
+
+    /** A copy that leaves the rules from below level 6 is saved at once, so that no later start or recovery needs them. */
+    private void noteLevel(Step next) {
+        boolean was = outdated || table.fences.hasUnnamedVisits();
+        outdated = next.getLevel() < Level.SIX;
+        if (was && !outdated) {
+            unsoundThrough = Math.max(unsoundThrough, next.getNumber());
+        }
     }
 
     /** Goes on from a later table, which is on disk. */

@@ -52,6 +52,11 @@ public final class Manager implements Actor {
             term.stop();
             meters.clear();
         }
+        if (message.getElected().getConfiguration().getCluster() != 0) {
+            // An outdated cluster migrates here: the term's first change commits this level, before it admits any
+            // process.
+            env.level().raiseTo(env.level().onward());
+        }
         term = message.hasElected() ? new Term(env, settings, message.getTerm(), message.getElected(), meters) : null;
     }
 }

@@ -41,7 +41,7 @@ final class Upgrades {
 
     /**
      * The level that the next change should commit by itself, if any. The leader's own is ahead of the configuration in a
-     * new cluster, and after an upgrade that stopped all nodes.
+     * cluster that migrates from an outdated level.
      */
     OptionalInt plan(long nowNanos) {
         int level = asked > configuration.level() && obstacle(asked).isEmpty() ? asked : own.current();

@@ -208,6 +208,7 @@ public final class Rescue {
                 id);
         end = next;
         if (named) {
+            env.level().raiseTo(next.getState().getEntry().getReconfiguration().getLevel());
             files.store(next);
             LOG.warn("The cluster is recovered as {}, and this node restarts into it.", id);
             restart.run();

@@ -7,6 +7,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Masks;
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.LedgerRemains;
 import io.starling.cluster.wire.LogRemains;
 import io.starling.cluster.wire.NodeRecord;
@@ -199,9 +200,18 @@ final class RescueCall {
                 survey.survivors.stream().filter(node -> node.agent().getLed()).findFirst();
         List<NodeRecord> nodes =
                 agents.values().stream().map(NodeRemains::getNode).toList();
+        Optional<NodeRecord> earlier = nodes.stream()
+                .filter(node -> node.getNewestLevel() < env.level().onward())
+                .findFirst();
         if (led.isPresent()) {
             return Optional.of("The cluster has its majority, says " + led.get().name()
                     + ", so there is nothing to recover. See status, and drain any node that is gone for good.");
+        } else if (earlier.isPresent()) {
+            return Optional.of("%s runs release %s. Start every survivor on release %s."
+                    .formatted(
+                            Configuration.name(earlier.get()),
+                            earlier.get().getRelease(),
+                            env.level().release()));
         } else if (nodes.stream().noneMatch(NodeRecord::getMayVote)
                 || nodes.stream().noneMatch(NodeRecord::getMayKeepCopies)) {
             return Optional.of(

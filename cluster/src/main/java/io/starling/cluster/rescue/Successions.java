@@ -137,7 +137,7 @@ final class Successions {
                 : survey.holders().stream().map(Survivor::name).toList();
         var all = Reconfiguration.newBuilder()
                 .setCluster(cluster)
-                .setLevel(env.level().current())
+                .setLevel(env.level().onward())
                 .setSolo(able.size() == 1)
                 .addAllJoined(members().toList());
         for (int shard = 0; shard < Shards.COUNT; shard++) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Streams;
 import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.ShardFate;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -188,7 +189,9 @@ final class Survey {
             step = next.getNumber();
             snapshot = next.getSnapshot();
         }
-        var ofWrites = hasEveryCut && step == state.number() ? ShardFate.Loss.NONE : ShardFate.Loss.LATER_WRITES;
+        var ofWrites = hasEveryCut && step == state.number() && !mayLackLeaves(shard)
+                ? ShardFate.Loss.NONE
+                : ShardFate.Loss.LATER_WRITES;
         return ShardFate.newBuilder()
                 .setLoss(lostEvents.through(shard) == 0 ? ofWrites : ShardFate.Loss.OLDER_EVENTS)
                 .setEventsLostThrough(lostEvents.through(shard))
@@ -196,6 +199,14 @@ final class Survey {
                 .setIds(best.getIds())
                 .addAllNodes(keepers(shard))
                 .build();
+    }
+
+    /** A visit that does not name its channel ends without an event if the new catalog has forgotten its fence. */
+    private boolean mayLackLeaves(int shard) {
+        List<String> keepers = keepers(shard);
+        return survivors.stream()
+                .anyMatch(node ->
+                        keepers.contains(node.name()) && Masks.has(node.ledger().getUnnamedVisits(), shard));
     }
 
     private static boolean isEmpty(Step step) {

@@ -1,12 +1,10 @@
 package io.starling.cluster.manager;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node has just been called drained, and is then away until the cluster has forgotten it. */
 class LastingDrainTest {
@@ -133,27 +130,6 @@ class LastingDrainTest {
         awaitRemoval();
         cluster.start(3);
         assertDrainedOnReturn(false);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "loss-24: below level 6, nothing remembers the drain of a node that was removed",
-            withExceptions = AssertionError.class)
-    void aDrainOutlastsAPauseBeforeTheUpgradeToo() {
-        var old = new TestCluster(List.of(name(0), name(1), name(2)));
-        old.level = () -> new Level("", Level.FIVE, Level.FIVE, next -> {});
-        IntStream.range(0, 4).forEach(old::start);
-        old.world.runFor(millis(10_000));
-        old.drain(3);
-        old.world.runFor(millis(10_000));
-        checkState(old.status(0).orElseThrow().getNodes(3).getDrained());
-
-        old.world.node(name(3)).pause();
-        old.world.runFor(millis(12_000));
-        old.world.node(name(3)).resume();
-        old.world.runFor(millis(5_000));
-
-        assertThat(old.status(0).orElseThrow().getNodes(3).getDraining()).isTrue();
     }
 
     private void retireAfter(Runnable departure) {

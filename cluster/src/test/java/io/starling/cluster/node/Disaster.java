@@ -39,6 +39,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -54,7 +55,7 @@ final class Disaster {
     /** By car, the snapshot of each report that was acknowledged. */
     final Map<String, NavigableMap<Long, Long>> seqsBySnapshot = new HashMap<>();
 
-    private final int level;
+    private final Function<String, Level> levelOf;
     private long seq;
 
     Disaster(long seed, int size) {
@@ -63,7 +64,7 @@ final class Disaster {
 
     /** The nodes know no level beyond this one. */
     Disaster(long seed, int size, int level) {
-        this.level = level;
+        levelOf = node -> new Level("", level, level, next -> {});
         nodes = new WholeNodes(seed);
         world = nodes.world;
         names = IntStream.range(0, size)
@@ -74,8 +75,17 @@ final class Disaster {
         world.expectStops(stop -> String.valueOf(stop.cause().getMessage()).contains("was recovered without it"));
     }
 
+    /** On the folders that an earlier release left. No node runs yet. */
+    Disaster(WholeNodes nodes, OldFolders folders) {
+        this.nodes = nodes;
+        world = nodes.world;
+        names = folders.nodes();
+        levelOf = node -> folders.levelOf(node, Level.ofThisRelease());
+        formerId = "";
+    }
+
     void start(String node) {
-        nodes.start(node, names.subList(0, 3), 1, new Level("", level, level, next -> {}));
+        nodes.start(node, names.subList(0, 3), 1, levelOf.apply(node));
     }
 
     ClusterStatus awaitWhole(String through, int size) {

@@ -17,7 +17,6 @@ import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.ShardFate;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
@@ -32,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoverTest {
     @Test
@@ -416,18 +414,7 @@ class RecoverTest {
 
     @Test
     void aReaderHearsOfTheEventsOfLostWrites() {
-        assertReaderHearsOfLostWrites(new Disaster(1, 3));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "loss-26: a gateway of 0.6.0 would take the gap for expiry",
-            withExceptions = AssertionError.class)
-    void aReaderHearsOfThemBeforeTheUpgrade() {
-        assertReaderHearsOfLostWrites(new Disaster(1, 3, Level.FIVE));
-    }
-
-    private static void assertReaderHearsOfLostWrites(Disaster cluster) {
+        var cluster = new Disaster(1, 3);
         cluster.putFence("a", "depot", 10);
         cluster.move("a", 10);
         cluster.world.node("c").crash();

@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
-    private static final int OLDEST_LEVEL = Level.oldestOf(Level.ofThisRelease());
     private static final List<String> READABLE_FORMATS = IntStream.rangeClosed(1, Level.ofThisRelease())
             .mapToObj(Integer::toString)
             .toList();
@@ -70,9 +69,9 @@ public final class DataFolder implements AutoCloseable {
             if (top.list().contains(IDENTITY_FILE)) {
                 opened.format = checkIdentity(folder, cluster, node);
             } else {
-                opened.adoptFormat();
+                opened.raiseTo(
+                        Level.FIVE); // Any later level is for its cluster to say, which may run an earlier release.
             }
-            Reserve.atStart(top, top.freeBytes());
             var unused = opened.rereading.scheduleWithFixedDelay(
                     opened::mend, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
             return opened;
@@ -82,13 +81,22 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    /** Whether it is older than any level at which this release runs. No actor may write to it before {@link #adoptFormat}. */
+    /** Whether it is from before the first level. Its node converts it, after {@link #adopt}. */
     public boolean isOfEarlierFormat() {
-        return format < OLDEST_LEVEL;
+        return format < Level.FIVE;
     }
 
-    public void adoptFormat() {
-        raiseTo(OLDEST_LEVEL);
+    /** Whether this release does not run at its level. */
+    public boolean isOutdated() {
+        return !Level.runsAt(Level.ofThisRelease(), format);
+    }
+
+    /** Comes before any actor writes. Until then, a folder that is not new stays as it was. */
+    public void adopt() {
+        Reserve.atStart(top, top.freeBytes());
+        if (isOfEarlierFormat()) {
+            raiseTo(Level.FIVE);
+        }
     }
 
     /** The node's level, which is the folder's format. A node has one, so call this once. */

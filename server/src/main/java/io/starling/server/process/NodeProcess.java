@@ -63,7 +63,7 @@ public final class NodeProcess {
         heapWatch = HeapWatch.start(platform.room());
         // The port comes first, so that a second process with a running node's name fails before it says anything.
         platform.listen(config.listeners().nodes());
-        if (folder.isOfEarlierFormat()) {
+        if (UpgradeGate.holdsBack(folder)) {
             var voters = RaftConsensus.votersOn(folder.diskOf("sequencer"));
             new UpgradeGate(
                             settings.name(),
@@ -72,9 +72,11 @@ public final class NodeProcess {
                             settings.clusterId(),
                             platform,
                             transport.versions())
-                    .await();
-            folder.adoptFormat();
+                    .await(folder.isOfEarlierFormat());
+        } else if (folder.isOutdated()) {
+            UpgradeGate.warnOfStrangers(settings.seeds());
         }
+        folder.adopt();
 
         Agent.finishRecovery(settings, slot -> folder.diskOf(Slots.name(slot)));
         // Only now, since a replay could take a copy beyond the step that a recovery has planned for it.

@@ -35,19 +35,37 @@ public final class WireVersions {
 
     /** Blocks for two seconds at most, besides the look-up of the name. */
     public static Answer ask(String node) {
+        try {
+            // Versions 1 and 2 hang up without a word.
+            return inquire(node)
+                            .filter(theirs -> theirs.version() == Preface.VERSION)
+                            .isPresent()
+                    ? Answer.SAME
+                    : Answer.OTHER;
+        } catch (IOException | CorruptedFrameException e) {
+            return Answer.NONE;
+        }
+    }
+
+    /** Whether the node says that its release shares no level with this one. It blocks like {@link #ask}. */
+    public static boolean isStranger(String node) {
+        try {
+            return inquire(node).filter(theirs -> !theirs.isOfNeighbour()).isPresent();
+        } catch (IOException | CorruptedFrameException e) {
+            return false;
+        }
+    }
+
+    private static Optional<Preface> inquire(String node) throws IOException {
         try (var socket = new Socket()) {
             socket.connect(HostPort.parse(node).resolve(), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
             socket.getOutputStream()
                     .write(ByteBufUtil.getBytes(new Preface(Preface.VERSION, false, Preface.INQUIRY).encode()));
             byte[] reply = socket.getInputStream().readNBytes(Preface.BYTES);
-            // Versions 1 and 2 hang up without a word.
             return reply.length == Preface.BYTES
-                            && Preface.read(Unpooled.wrappedBuffer(reply)).version() == Preface.VERSION
-                    ? Answer.SAME
-                    : Answer.OTHER;
-        } catch (IOException | CorruptedFrameException e) {
-            return Answer.NONE;
+                    ? Optional.of(Preface.read(Unpooled.wrappedBuffer(reply)))
+                    : Optional.empty();
         }
     }
 }

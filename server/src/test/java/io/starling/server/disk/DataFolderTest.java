@@ -63,7 +63,7 @@ class DataFolderTest {
 
     @Test
     void aStartOnAFullDiskGetsTheRoomThatAnEarlierOneHasKept() throws IOException {
-        DataFolder.open(folder, "ours", "a:1").close();
+        start();
         Path reserve = folder.resolve(Reserve.FILE);
         assertThat(reserve).hasSize(2 << 20);
 
@@ -72,8 +72,14 @@ class DataFolderTest {
             assertThat(reserve).doesNotExist();
         }
 
-        DataFolder.open(folder, "ours", "a:1").close();
+        start();
         assertThat(reserve).hasSize(2 << 20);
+    }
+
+    private void start() throws IOException {
+        try (var data = DataFolder.open(folder, "ours", "a:1")) {
+            data.adopt();
+        }
     }
 
     @Test
@@ -90,10 +96,20 @@ class DataFolderTest {
         try (var data = DataFolder.open(folder, "ours", "a:1")) {
             assertThat(data.isOfEarlierFormat()).isTrue();
             assertThat(identity).content().startsWith("format=1\n");
-            data.adoptFormat();
+            assertThat(folder).isDirectoryNotContaining("glob:**/" + Reserve.FILE);
+            data.adopt();
             assertThat(data.isOfEarlierFormat()).isFalse();
         }
         assertThat(identity).hasContent("format=5\ncluster=ours\nnode=a:1\n");
+    }
+
+    /** A node of the release before would otherwise take that level for its cluster's, and raise all others. */
+    @Test
+    void aNewFolderClaimsNoLevelThatItsClusterMayLack() throws IOException {
+        try (var data = DataFolder.open(folder, "ours", "a:1")) {
+            assertThat(data.level("test").isAwaited()).isTrue();
+        }
+        assertThat(folder.resolve("identity")).content().startsWith("format=5\n");
     }
 
     @Test

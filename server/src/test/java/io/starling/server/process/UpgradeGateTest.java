@@ -3,6 +3,7 @@ package io.starling.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.KnownVoters;
@@ -12,6 +13,7 @@ import io.starling.server.net.HostPort;
 import io.starling.server.runtime.TestNode;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
+import io.starling.server.transport.WireVersions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,9 +21,12 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(TestNode.PATIENCE_SECONDS)
 class UpgradeGateTest {
@@ -61,11 +66,11 @@ class UpgradeGateTest {
         String other = TestNode.freeName();
         try (var platform = platform()) {
             var gate = gate(platform, voters(1, name, other, TestNode.freeName()));
-            assertThat(gate.obstacle().orElseThrow()).contains("no answer from");
+            assertThat(gate.obstacle(true).orElseThrow()).contains("no answer from");
 
             try (var node = new TestNode("test", other, null)) {
                 answer(node, voters(0));
-                gate.await();
+                gate.await(true);
             }
         }
     }
@@ -77,20 +82,20 @@ class UpgradeGateTest {
                 var platform = platform()) {
             KnownVoters newest = voters(9, first.name, TestNode.freeName(), TestNode.freeName());
             var gate = gate(platform, voters(1, name, former.name, first.name));
-            assertThat(gate.obstacle())
+            assertThat(gate.obstacle(true))
                     .as("before they have said what they know")
                     .isPresent();
 
             answer(former, newest);
             answer(first, newest);
-            while (gate.obstacle().orElseThrow().contains(first.name)) {
+            while (gate.obstacle(true).orElseThrow().contains(first.name)) {
                 Thread.onSpinWait();
             }
-            assertThat(gate.obstacle().orElseThrow()).contains(newest.getNames(1));
+            assertThat(gate.obstacle(true).orElseThrow()).contains(newest.getNames(1));
 
             try (var second = new TestNode("test", newest.getNames(1), null)) {
                 answer(second, newest);
-                gate.await();
+                gate.await(true);
             }
         }
     }
@@ -120,17 +125,65 @@ class UpgradeGateTest {
             agent.send(lookout, hint.setCluster(CLUSTER + 2).build());
             agent.send(lookout, agent.next().message());
             agent.next();
-            assertThat(gate.obstacle()).isPresent();
+            assertThat(gate.obstacle(true)).isPresent();
 
             agent.send(lookout, hint.setCluster(CLUSTER).build());
-            gate.await();
+            gate.await(true);
+        }
+    }
+
+    @Test
+    void aFolderThatIsNotConvertedWaitsForNoSilentVoterSoThatItCanBeRecovered() throws IOException {
+        try (var platform = platform()) {
+            var gate = gate(platform, voters(1, name, TestNode.freeName(), TestNode.freeName()));
+            assertThat(gate.obstacle(false)).isEmpty();
+        }
+    }
+
+    @Test
+    void anotherReleaseHoldsItBackOnlyAtAnOutdatedLevel() throws Exception {
+        try (var member = new TestNode("test", TestNode.freeName(), null);
+                var platform = platform();
+                var earlier = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            new Thread(() -> hangUpAfterPreface(earlier)).start();
+            TestNode.Probe agent = member.spawn(Address.AGENT);
+            List<String> seeds = List.of(member.name, "127.0.0.1:" + earlier.getLocalPort());
+            var gate = new UpgradeGate(name, seeds, voters(0), 0, platform, transport.versions());
+            Address lookout = agent.next().from();
+            var hint = Envelope.newBuilder()
+                    .setCluster(CLUSTER)
+                    .setMember(MemberMessage.newBuilder().setLeader(""));
+
+            agent.send(lookout, hint.setLevel(Level.FIVE).build());
+            agent.next();
+            assertThat(gate.obstacle(false).orElseThrow()).contains("another release runs on");
+
+            agent.send(
+                    lookout,
+                    hint.setLevel(Level.oldestOf(Level.ofThisRelease())).build());
+            gate.await(false);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, false", "2, true"})
+    void aNewNodeTellsAReleaseThatSharesNoLevel(int levelsBehind, boolean isStranger) throws Exception {
+        try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            var answer = CompletableFuture.supplyAsync(
+                    () -> WireVersions.isStranger("127.0.0.1:" + listener.getLocalPort()));
+            try (Socket caller = listener.accept()) {
+                byte[] preface = caller.getInputStream().readNBytes(9);
+                preface[5] -= (byte) levelsBehind;
+                caller.getOutputStream().write(preface);
+            }
+            assertThat(answer.get()).isEqualTo(isStranger);
         }
     }
 
     @Test
     void aClusterOfOneNeedsNobody() throws IOException {
         try (var platform = platform()) {
-            assertThat(gate(platform, voters(0, name)).obstacle()).isEmpty();
+            assertThat(gate(platform, voters(0, name)).obstacle(true)).isEmpty();
         }
     }
 
@@ -138,7 +191,7 @@ class UpgradeGateTest {
         try (var platform = platform()) {
             return new UpgradeGate(
                             SELF, seeds, voters(0, voters.toArray(String[]::new)), 0, platform, transport.versions())
-                    .obstacle();
+                    .obstacle(true);
         }
     }
 

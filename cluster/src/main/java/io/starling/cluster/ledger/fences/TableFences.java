@@ -81,6 +81,11 @@ public final class TableFences {
         return judge.visits.count();
     }
 
+    /** Whether it has visits, and has taken no step of level 6 or later. */
+    public boolean hasUnnamedVisits() {
+        return visitCount() > 0 && !judge.visited.hasNames();
+    }
+
     public long weight() {
         return (long) VISIT_WEIGHT * visitCount() + arrears.deferrals.weight();
     }

@@ -41,6 +41,11 @@ final class VisitedFences {
         }
     }
 
+    /** Whether it knows the names of any fences, or can look them up. */
+    boolean hasNames() {
+        return inCatalog || !kept.isEmpty();
+    }
+
     /** Comes before the catalog may cease to cover the table. */
     void leaveCatalog(Judge judge, long met) {
         if (inCatalog) {

@@ -267,22 +267,11 @@ class BoundedStepsTest {
 
     @Test
     void aRecoveredTableEndsItsVisitsThoughTheCatalogHasForgottenTheirChannels() {
-        assertThatVisitsEndOnTheirChannels(Level.SIX);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "an image of level 5 has only the numbers of its fences",
-            withExceptions = AssertionError.class)
-    void soDoesOneThatWasLastSavedBeforeTheUpgrade() {
-        assertThatVisitsEndOnTheirChannels(Level.FIVE);
-    }
-
-    private void assertThatVisitsEndOnTheirChannels(int level) {
         for (FencedTable copy : List.of(steady, restarted)) {
-            copy.take(copy.after(1).setLevel(level).build(), circles(100, fence -> fence.setChannel("a")), List.of());
+            copy.take(
+                    copy.after(1).setLevel(Level.SIX).build(), circles(100, fence -> fence.setChannel("a")), List.of());
             for (List<Write> some : Lists.partition(numbered(400, "id:'%d' seq:1" + INSIDE), 50)) {
-                copy.take(copy.after(SECOND).setLevel(level).build(), List.of(), some);
+                copy.take(copy.after(SECOND).setLevel(Level.SIX).build(), List.of(), some);
             }
         }
         var elsewhere = new FencedTable();
@@ -317,6 +306,20 @@ class BoundedStepsTest {
                         .mapToObj(index -> steady.events.get(index).getKind() + " " + steady.channels.get(index))
                         .collect(Collectors.groupingBy(each -> each, Collectors.counting())))
                 .isEqualTo(Map.of("LEAVE a", 400 * 100L, "ENTER ccc", 400 * 40L));
+    }
+
+    @Test
+    void visitsLackTheNamesOfTheirFencesUntilAStepOfLevelSix() {
+        steady.take(steady.after(1).setLevel(Level.FIVE).build(), circles(1, fence -> {}), List.of());
+        assertThat(steady.rows.table.fences.hasUnnamedVisits()).isFalse();
+        steady.take(steady.after(1).setLevel(Level.FIVE).build(), List.of(), numbered(1, "id:'%d' seq:1" + INSIDE));
+        steady.reload();
+        assertThat(steady.rows.table.fences.hasUnnamedVisits()).isTrue();
+
+        steady.take(steady.after(1).setLevel(Level.SIX).build(), List.of(), List.of());
+        steady.reload();
+
+        assertThat(steady.rows.table.fences.hasUnnamedVisits()).isFalse();
     }
 
     @Test
