@@ -31,9 +31,9 @@ class Cluster:
         self.environment = os.environ | trust | {"STARLING_NODE_SIZE": "small", "STARLING_TOKEN": self.token}
         self.nodes: dict[int, subprocess.Popen] = {}
 
-    def start_nodes(self) -> None:
+    def start_nodes(self, starling: Path | str = "./starling") -> None:
         for port in self.ports:
-            self.start_node(port)
+            self.start_node(port, starling)
         until("the cluster is founded", lambda: self.call(self.ports[0], "/v1/init", "{}")[0] == 200)
 
     def start_node(self, port: int, starling: Path | str = "./starling") -> None:
