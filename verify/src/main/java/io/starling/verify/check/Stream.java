@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one stream of standing queries as its subscriber would, and passes on each claim that it makes. */
 final class Stream {
-    /** A gateway with no news repeats its progress no sooner than this. */
-    private static final long LEAST_HEARTBEAT_MICROS = 50_000;
+    /** A gateway with no news repeats its progress within this time. The rest of a longer gap was spent on the way. */
+    private static final long HEARTBEAT_MICROS = 100_000;
 
     interface Claims {
         /** The query has a whole result. The news are the members that this frame told of. */
@@ -40,7 +40,7 @@ final class Stream {
          * The stream has told of its progress.
          *
          * @param pingMicros when the ping that it answers was sent, or -1
-         * @param madeAfterMicros when the newest ping or watch was sent that the stream has answered so far, plus the least
+         * @param madeAfterMicros when the newest ping or watch was sent that the stream has answered so far, plus the
          *     time that its heartbeats since then have taken
          */
         default void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {}
@@ -111,7 +111,7 @@ final class Stream {
     /** A cut-off gateway may answer nothing more, and a frame's arrival does not date it, since it may have sat in a backlog. */
     private void countHeartbeat(Event event, WatchFrame frame) {
         if (frame.getProgress().equals(lastProgress) && frame.getResultsCount() + frame.getReceiptsCount() == 0) {
-            madeAfterMicros += Math.min(LEAST_HEARTBEAT_MICROS, event.got() - lastProgressMicros);
+            madeAfterMicros += Math.min(HEARTBEAT_MICROS, event.got() - lastProgressMicros);
         }
         lastProgress = frame.getProgress();
         lastProgressMicros = event.got();

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case is one history in two versions: a right one, which must pass, and one with a planted violation. */
 class VerdictTest {
@@ -584,6 +585,15 @@ class VerdictTest {
         Script script = twoObjects().watch(all(), true).result(20, A, B).ping(1).cutOff(5000);
 
         assertThat(repeatProgress(script, 9, 500).verdict().violations()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "every {0} ms")
+    @ValueSource(ints = {50, 60, 75, 100})
+    void aCutOffGatewaysHeartbeatsMayBeFreshForASecondAndNoLonger(int gapMillis) {
+        Script script = twoObjects().watch(all(), true).result(20, A, B).ping(1).progress(20, 1).cutOff(5000);
+
+        assertThat(repeatProgress(script, 990 / gapMillis, gapMillis).verdict().violations()).isEmpty();
+        assertThat(repeatProgress(script, 2, gapMillis).verdict().violations()).containsKey(MINORITY_ANSWERED);
     }
 
     private static Script repeatProgress(Script script, int times, long gapMillis) {
