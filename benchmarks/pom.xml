@@ -8,7 +8,7 @@
     <version>0.8.0</version>
   </parent>
   <artifactId>starling-benchmarks</artifactId>
-  <description>Plays the bench's city against Redis, and times the index, the client and layouts alone. It is not part of the package.</description>
+  <description>Plays the bench's city against Redis, and times the index and the client alone. It is not part of the package.</description>
 
   <dependencies>
     <dependency>
@@ -25,21 +25,6 @@
       <groupId>redis.clients</groupId>
       <artifactId>jedis</artifactId>
       <version>7.5.3</version>
-    </dependency>
-    <dependency>
-      <groupId>io.starling</groupId>
-      <artifactId>starling-cluster</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.11.2</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-17</version>
     </dependency>
   </dependencies>
 

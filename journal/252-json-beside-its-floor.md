@@ -5,7 +5,7 @@
 What JSON costs a gateway beyond gRPC should be within twice what Jackson's streaming API alone takes for those lines, plus an
 empty HTTP exchange on Netty for a single write. `benchmarks/json` runs the real port before a made-up gateway with a beat of 8 ms,
 and counts the CPU time of the port's threads. It leaves out the collector's threads, so it also prints the garbage. Jackson is
-timed at its best, with everything in the cache.
+timed at its best, with everything in the cache. The script and its sources in `benchmarks/json-cost` were deleted in 0.8.0, and their last state is in 5e7b3ac8.
 
 ## Results
 

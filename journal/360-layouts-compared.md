@@ -9,7 +9,7 @@ were thought through, and the order of work. Together they replace the plan in [
 
 ## Method
 
-`benchmarks/layout` (ef2328f0) holds every prototype, the losers too. It takes the bench's reports at the full load, and checks each round trip.
+`benchmarks/layout` (ef2328f0) holds every prototype, the losers too. It was deleted in 0.8.0, and its last state is in 5e7b3ac8. It takes the bench's reports at the full load, and checks each round trip.
 A batch is one gateway's round of 3,200 rows, of which one node gets the 38 shards that it keeps. The `mixed` seeds are fresh ones, taken from a commit's hash.
 The bench's objects share one epoch, count `seq` in step and have whole degrees as headings, which flatters columns. So `--phones` gives each
 its own epoch, `seq` and fix time, and uneven headings. `--always-tags` puts tags on every report of `fleets`, which has thousands of different ones.
