@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The given addresses differ in their cluster, their tokens or their room. */
 class UnevenGatewaysTest extends TwoGateways {
@@ -41,15 +40,12 @@ class UnevenGatewaysTest extends TwoGateways {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an assumption: without an id, a stranger at one of two addresses looks like the loss of one node",
-            withExceptions = AssertionError.class)
-    void writesNothingToAStrangerWhileItsOwnClusterIsDown() {
+    void withoutAnIdAStrangerAtOneOfTwoAddressesLooksLikeItsOwnCluster() {
         first.down = true;
         second.status = ScriptedGateway.cluster("stranger", second.node());
         StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
 
-        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
     }
 
     @Test

@@ -182,10 +182,7 @@ class AbsentPlacesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-23: a voter that has crashed waits for the voter of the absent machine",
-            withExceptions = AssertionError.class)
-    void aVoterThatCrashesMeanwhileServesAgain() {
+    void aVoterThatCrashesMeanwhileWaitsForTheAbsentOneWhichMayComeBackEmpty() {
         var cluster = new TestCluster(3);
         cluster.world.node(name(2)).crash();
         cluster.world.runFor(millis(20_000));
@@ -194,7 +191,11 @@ class AbsentPlacesTest {
         cluster.world.node(name(1)).crash();
         cluster.start(1);
         cluster.world.runFor(millis(30_000));
+        assertThat(cluster.place(1, 10)).containsOnly(Outcome.REFUSED);
 
+        cluster.world.node(name(2)).wipe();
+        cluster.start(2);
+        cluster.world.runFor(millis(10_000));
         assertThat(cluster.place(1, 10)).containsOnly(Outcome.APPLIED);
     }
 

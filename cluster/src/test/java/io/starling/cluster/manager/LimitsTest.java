@@ -108,10 +108,12 @@ class LimitsTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "limit-22: half of the nodes are no majority, and must refuse",
-                withExceptions = AssertionError.class)
-        void serve() {
+        void refuseUntilAnotherIsBack() {
+            assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+
+            cluster.start(3);
+            cluster.world.runFor(millis(5_000));
+
             assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
         }
     }

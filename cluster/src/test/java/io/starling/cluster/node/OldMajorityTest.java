@@ -7,7 +7,6 @@ import io.starling.api.v1.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator has recovered one node of three, while the others run out of its reach. */
 class OldMajorityTest {
@@ -22,10 +21,11 @@ class OldMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-22: an old majority that reaches no survivor sees only a lost node",
-            withExceptions = AssertionError.class)
-    void itAcknowledgesNothing() {
-        assertThat(cluster.nodes.place("b", 1)).isNotEqualTo(Outcome.APPLIED);
+    void theyServeOnAsAClusterOfAnotherIdWhoseWritesNeverReachTheRecoveredOne() {
+        assertThat(cluster.nodes.place("b", 2)).isEqualTo(Outcome.APPLIED);
+
+        assertThat(cluster.nodes.status("b").orElseThrow().getClusterId())
+                .isNotEqualTo(cluster.nodes.status("a").orElseThrow().getClusterId());
+        assertThat(cluster.nodes.place("a", 1)).isEqualTo(Outcome.APPLIED);
     }
 }

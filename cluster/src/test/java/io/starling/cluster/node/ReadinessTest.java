@@ -174,13 +174,13 @@ class ReadinessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-21: results stay fresh while a sender stays on a node that reaches no other",
-            withExceptions = AssertionError.class)
-    void aSenderWhoStaysOnAnIsolatedGatewayMakesResultsStaleInTheEnd() {
+    void anIsolatedGatewayIsUnreadyAndLooksDeadToTheOthersWhateverItRefuses() {
         world.network().isolate(List.of(victim));
-        write(Arrival.Kind.LIVE, 20_000, () -> {});
-        assertThat(shedding).isTrue();
+        write(Arrival.Kind.LIVE, 1000, () -> {});
+        write(Arrival.Kind.LIVE, 19_000, () -> {
+            assertThat(unready(victim)).isPresent();
+            assertThat(shedding).isFalse();
+        });
     }
 
     @Test

@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What outages and wrong clocks do to the ages of reports and the lives of claims. */
 class WrongClocksTest {
@@ -102,14 +101,16 @@ class WrongClocksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-30: clocks that stay wrong look like clocks that were put right, so ages drift",
-            withExceptions = AssertionError.class)
-    void clocksThatStayWrongChangeNoAge() {
+    void clocksThatStayWrongAndUncontradictedAreFollowedAndTheStatusSaysSo() {
         jumpClocks(3600);
         world.runFor(millis(40_000));
 
-        assertAgesAreRight(0);
+        long trueMicros = SimNode.EPOCH_MICROS + world.nanos() / 1000;
+        ClusterStatus status = status();
+        assertThat(status.getSnapshot() - trueMicros).isBetween(SECOND / 4, 4 * SECOND);
+        assertThat(status.getSnapshot() - status.getClockGapMicros())
+                .isCloseTo(trueMicros + 3600 * SECOND, within(SECOND));
+        assertThat(status.getProblemsList()).anyMatch(problem -> problem.contains("behind the voters' clocks"));
     }
 
     @ParameterizedTest

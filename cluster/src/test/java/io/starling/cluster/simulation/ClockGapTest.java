@@ -19,7 +19,7 @@ class ClockGapTest {
         Cluster cluster = afterJumps(first, second);
         assertThat(cluster.isWhole()).as("%s", cluster.status()).isTrue();
 
-        world.node("n0").jumpClock(Long.signum(first) * 10 * SECOND_MICROS);
+        world.node("n0").jumpClock(SECOND_MICROS * 10 * Long.signum(first));
         assertThat(cluster.isWhole()).as("the status from before a third jump").isFalse();
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cluster.port.Arrival;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,26 @@ class MinoritiesTest {
                 .as("up to when the second leader's cuts claim every write that was tried")
                 .isNotEmpty()
                 .allMatch(nanos -> nanos - refusedNanos <= 0);
+    }
+
+    @Test
+    void aRefusalInACutOffPairOfLedgerNodesMakesOnlyTheirOwnResultsStale() {
+        var beside = new Senders(5);
+        beside.world.network().isolate(List.of(beside.victim, beside.bystander));
+        beside.refuse(report("car", 1));
+        beside.run(480);
+        assertThat(beside.run(3000)).containsOnly(true);
+
+        var beyond = new Senders(5);
+        String partner = beyond.all.stream()
+                .filter(node ->
+                        !List.of(beyond.leader, beyond.victim, beyond.bystander).contains(node))
+                .findFirst()
+                .orElseThrow();
+        beyond.world.network().isolate(List.of(beyond.victim, partner));
+        beyond.refuse(report("car", 1));
+        beyond.run(1000);
+        assertThat(beyond.run(3000)).as("the pair looks dead to the others").containsOnly(false);
     }
 
     @ParameterizedTest(name = "the refusal comes {0} ms after the cut")

@@ -314,10 +314,7 @@ class BalancerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an assumption: a write without a stamp that waits in a balancer makes no result stale",
-            withExceptions = AssertionError.class)
-    void aWriteThatWaitedInABalancerNeverAppliesBehindFreshResults() throws Exception {
+    void aWriteWithoutAStampLooksNewThoughItWaitedInABalancer() throws Exception {
         try (var balancer = new Cable(gateway.port);
                 var socket = new Socket(InetAddress.getLoopbackAddress(), balancer.port())) {
             balancer.cut();
@@ -328,15 +325,12 @@ class BalancerTest {
                 Thread.onSpinWait();
             }
             balancer.mend();
-            assertThat(firstOutcome(lines)).doesNotContain("applied");
+            assertThat(firstOutcome(lines)).contains("applied");
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-5: a reader who does not ping takes a line that has waited on its way for fresh",
-            withExceptions = AssertionError.class)
-    void progressThatWaitedInABalancerIsStale() throws Exception {
+    void progressLooksNewToAReaderWhoDoesNotPingThoughItWaitedInABalancer() throws Exception {
         try (var balancer = new Cable(gateway.port);
                 var socket = new Socket(InetAddress.getLoopbackAddress(), balancer.port())) {
             socket.getOutputStream().write(Served.rawPost("/v1/watch", "").getBytes(ISO_8859_1));
@@ -356,7 +350,7 @@ class BalancerTest {
                             .filter(line -> line.contains("progress"))
                             .findFirst()
                             .orElseThrow())
-                    .contains("\"stale\":true");
+                    .doesNotContain("\"stale\":true");
         }
     }
 

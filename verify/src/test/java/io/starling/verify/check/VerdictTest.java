@@ -590,9 +590,15 @@ class VerdictTest {
     @ParameterizedTest(name = "every {0} ms")
     @ValueSource(ints = {50, 60, 75, 100})
     void aCutOffGatewaysHeartbeatsMayBeFreshForASecondAndNoLonger(int gapMillis) {
-        Script script = twoObjects().watch(all(), true).result(20, A, B).ping(1).progress(20, 1).cutOff(5000);
+        Script script = twoObjects()
+                .watch(all(), true)
+                .result(20, A, B)
+                .ping(1)
+                .progress(20, 1)
+                .cutOff(5000);
 
-        assertThat(repeatProgress(script, 990 / gapMillis, gapMillis).verdict().violations()).isEmpty();
+        assertThat(repeatProgress(script, 990 / gapMillis, gapMillis).verdict().violations())
+                .isEmpty();
         assertThat(repeatProgress(script, 2, gapMillis).verdict().violations()).containsKey(MINORITY_ANSWERED);
     }
 

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.INVALID;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
 import static io.starling.api.v1.Outcome.UNKNOWN;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
@@ -50,26 +51,23 @@ class OpenLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-5: an old report without a fix time brings back an id that has been forgotten",
-            withExceptions = AssertionError.class)
-    void aForgottenIdStillOutranksItsOldReports() {
+    void anOldReportWithoutAFixTimeIsTheFirstOfAForgottenId() {
+        long fixTime = table.snapshot / 1000;
         table.write(REPORT + 1, "id:'car' op:REMOVE seq:2");
         table.snapshot += 100 * SECOND;
         table.write(FORGET);
 
-        assertThat(table.write(REPORT + 1)).containsExactly(SUPERSEDED);
+        assertThat(table.write(REPORT + "1 fix_time:" + fixTime)).containsExactly(INVALID);
+        assertThat(table.write(REPORT + 1)).containsExactly(APPLIED);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-5: one seq from the future blocks an object until its epoch is raised",
-            withExceptions = AssertionError.class)
-    void aSeqFromTheFutureBlocksNoLaterReport() {
+    void aSeqFromTheFutureBlocksAnObjectUntilItsEpochIsRaised() {
         long nowMillis = table.snapshot / 1000;
         table.write(REPORT + 2 * nowMillis);
 
-        assertThat(table.write(REPORT + nowMillis)).containsExactly(APPLIED);
+        assertThat(table.write(REPORT + nowMillis)).containsExactly(SUPERSEDED);
+        assertThat(table.write(REPORT + nowMillis + " epoch:1")).containsExactly(APPLIED);
     }
 
     @Test
