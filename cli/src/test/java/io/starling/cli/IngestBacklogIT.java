@@ -105,7 +105,7 @@ class IngestBacklogIT extends WithKafka {
                     running,
                     () -> idler.poll(Duration.ZERO) != null
                             && idler.assignment().size() == 1
-                            && committed() == (newGroup ? 0 : 100));
+                            && committed() == 100);
 
             until(running, this::isStale);
             until(
@@ -177,7 +177,6 @@ class IngestBacklogIT extends WithKafka {
         assertThat(sources()).hasSize(2);
     }
 
-    /** Until then a new group's processes wait for each other, since the topic may have grown before. */
     private void catchUpOnce() throws Exception {
         Process first = starling.start(ingest);
         until(

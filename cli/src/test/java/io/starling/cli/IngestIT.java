@@ -142,7 +142,7 @@ class IngestIT extends EndToEnd {
                                             .lastHeader("starling-origin")
                                             .value(),
                                     UTF_8))
-                            .matches("fixes/0/\\d+");
+                            .matches("fixes/1/\\d+");
                     String cause = new String(
                             record.headers().lastHeader("starling-error").value(), UTF_8);
                     valuesByCause.put(cause.substring(0, 15), record.value());
@@ -179,7 +179,7 @@ class IngestIT extends EndToEnd {
             "{\"op\":\"mark\",\"id\":\"timed\",\"add\":[\"claimed\"],\"key\":\"1\"}"
         };
         for (String value : values) {
-            send(new ProducerRecord<>("fixes", 0, HOUR_AGO, "odd", value));
+            send(new ProducerRecord<>("fixes", null, HOUR_AGO, "odd", value));
         }
         producer.flush();
     }

@@ -2,8 +2,6 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -43,7 +41,7 @@ class IngestLimitsIT extends WithKafka {
     }
 
     @Test
-    void aSlowSpaceGetsTheRecordsThatWereMovedAheadOfTheirOffsets() throws Exception {
+    void aSlowSpaceGetsASortedBacklog() throws Exception {
         upWithTopic(2);
         try (var producer = producer()) {
             for (int sent = 0; sent < 101; sent++) {
@@ -53,18 +51,7 @@ class IngestLimitsIT extends WithKafka {
         }
         starling.run("spaces put rides --writes-per-second 20 --server 127.0.0.1:" + starling.port);
 
-        assertThat(outcomesIn(starling.run(ingest + " --space rides --until-caught-up")))
-                .isEqualTo(101);
-    }
-
-    private static int outcomesIn(String output) {
-        return Pattern.compile("(\\d+) applied, (\\d+) duplicate, (\\d+) superseded")
-                .matcher(output)
-                .results()
-                .mapToInt(tally -> IntStream.rangeClosed(1, 3)
-                        .map(kind -> Integer.parseInt(tally.group(kind)))
-                        .sum())
-                .max()
-                .orElse(0);
+        assertThat(starling.run(ingest + " --space rides --partitions fixes=2 --until-caught-up"))
+                .contains("101 applied");
     }
 }

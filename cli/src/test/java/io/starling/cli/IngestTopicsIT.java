@@ -12,6 +12,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ingest} while its topic is made again or gets partitions. */
 class IngestTopicsIT extends WithKafka {
@@ -48,7 +50,7 @@ class IngestTopicsIT extends WithKafka {
 
     @Test
     @Timeout(120) // Kafka's consumer would look for it after five minutes.
-    void readsAnAddedPartitionSoon() throws Exception {
+    void stopsSoonAtAnAddedPartitionAndGoesOnAtTheOperatorsWord() throws Exception {
         upWithTopic(1);
         sendCars(0, 100);
         Process running = starling.start(ingest);
@@ -56,8 +58,15 @@ class IngestTopicsIT extends WithKafka {
 
         addPartition(1);
         sendCars(1, 100);
-        until(running, () -> committed() == 200);
+        assertThat(running.waitFor()).isOne();
+        assertThat(starling.output()).contains("--partitions fixes=2");
+        assertThat(count()).isEqualTo(100);
+        while (!isStale()) {
+            Thread.sleep(50);
+        }
 
+        Process next = starling.start(ingest + " --partitions fixes=2");
+        until(next, () -> committed() == 200 && !isStale());
         assertThat(count()).isEqualTo(200);
     }
 
@@ -72,7 +81,7 @@ class IngestTopicsIT extends WithKafka {
 
         addPartition(1);
         sendCars(1, 100);
-        starling.run(ingest + " --until-caught-up");
+        starling.run(ingest + " --partitions fixes=2 --until-caught-up");
         assertThat(count()).isEqualTo(100);
 
         Process running = starling.start(ingest);
@@ -82,7 +91,9 @@ class IngestTopicsIT extends WithKafka {
         addPartition(2);
         sendCars(2, 100);
         signal("CONT", running);
-        until(running, () -> committed() == 400);
+        assertThat(running.waitFor()).isOne();
+        Process next = starling.start(ingest + " --partitions fixes=3");
+        until(next, () -> committed() == 400);
         assertThat(count()).isEqualTo(300);
     }
 
@@ -104,7 +115,7 @@ class IngestTopicsIT extends WithKafka {
             }
         }
 
-        starling.run(ingest + " --until-caught-up");
+        starling.run(ingest + " --partitions fixes=3 --until-caught-up");
 
         assertThat(client.query(Queries.circle(10, 50, 10).build()).join().getMembersList())
                 .hasSize(9)
@@ -125,22 +136,29 @@ class IngestTopicsIT extends WithKafka {
         assertThat(count()).isEqualTo(200);
     }
 
-    @Test
-    void appliesTheRecordsOfKeysThatMoveInTheirOrder() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesTheRecordsOfKeysThatMoveInTheirOrderThoughClocksRunBackwards(boolean newGroup) throws Exception {
         upWithTopic(2);
-        starling.run(ingest + " --until-caught-up");
+        if (!newGroup) {
+            starling.run(ingest + " --until-caught-up");
+        }
         addPartition(2);
         long time = System.currentTimeMillis();
         try (var producer = producer()) {
             for (int move = 0; move < 9; move++) {
                 String id = "van-" + move;
-                producer.send(new ProducerRecord<>("fixes", move / 3, time++, id, update(id, 1, "")))
+                producer.send(new ProducerRecord<>("fixes", move / 3, time--, id, update(id, 1, "")))
                         .get();
-                producer.send(new ProducerRecord<>("fixes", move % 3, time++, id, update(id, 2, "")))
+                producer.send(new ProducerRecord<>("fixes", move % 3, time--, id, update(id, 2, "")))
                         .get();
             }
         }
 
-        assertThat(starling.run(ingest + " --until-caught-up")).contains("18 applied");
+        assertThat(starling.run(ingest + " --until-caught-up", 1)).contains("--partitions fixes=3");
+        assertThat(count()).isZero();
+        assertThat(starling.run(ingest + " --partitions fixes=3 --until-caught-up"))
+                .contains("18 applied");
+        assertThat(starling.run(ingest + " --until-caught-up")).contains("0 applied, 0 duplicate");
     }
 }

@@ -6,6 +6,7 @@ import io.starling.api.v1.SourceStatus;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -115,8 +117,9 @@ abstract class WithKafka extends EndToEnd {
 
     void sendCars(int partition, int count) throws Exception {
         try (var producer = producer()) {
+            int width = Math.max(partition + 1, producer.partitionsFor("fixes").size());
             for (int sent = 0; sent < count; sent++) {
-                String id = "car-" + cars++;
+                String id = nextCarOf(partition, width);
                 var receipt = producer.send(new ProducerRecord<>("fixes", partition, id, update(id, 1, "")));
                 if (sent == 0) {
                     receipt.get(); // A new partition can refuse the first batch and take the second, which strands the
@@ -124,6 +127,14 @@ abstract class WithKafka extends EndToEnd {
                 }
             }
         }
+    }
+
+    private String nextCarOf(int partition, int width) {
+        String id;
+        do {
+            id = "car-" + cars++;
+        } while (Utils.toPositive(Utils.murmur2(id.getBytes(StandardCharsets.UTF_8))) % width != partition);
+        return id;
     }
 
     int count() {

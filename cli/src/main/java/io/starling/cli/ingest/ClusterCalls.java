@@ -13,6 +13,8 @@ import java.util.logging.Logger;
 
 /** Makes calls to the cluster with the patience that records get. */
 public final class ClusterCalls {
+    public static final Duration RETRY_FOR = Duration.ofMinutes(4);
+
     private static final Logger LOG = Logger.getLogger(ClusterCalls.class.getName());
     private static final Set<Status.Code> PASSING = Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED);
 
@@ -24,7 +26,7 @@ public final class ClusterCalls {
 
     /** Repeats the call while the cluster is away, until that patience is over or the process is stopped. */
     public <T> T await(Supplier<CompletableFuture<T>> call) {
-        long deadline = System.nanoTime() + Ingest.RETRY_FOR.toNanos();
+        long deadline = System.nanoTime() + RETRY_FOR.toNanos();
         while (true) {
             try {
                 return call.get().join();

@@ -1,12 +1,8 @@
 package io.starling.cli.ingest;
 
-import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.api.v1.Outcome;
 import io.starling.cli.ingest.BadRecords.Rejected;
-import io.starling.cli.ingest.Leaders.Detour;
 import io.starling.client.StarlingClient;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -14,24 +10,17 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.logging.Logger;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 
 /**
  * Keeps a bounded number of records on their way to the cluster, and calls a batch done only once it and all before it
  * have their outcomes, and their bad records are set aside. It runs on one thread.
  */
-public final class Ingest {
-    public static final Duration RETRY_FOR = Duration.ofMinutes(4);
-
+final class Ingest {
     private static final Logger LOG = Logger.getLogger(Ingest.class.getName());
 
     /** About 50,000 usual records: enough to keep a cluster busy, and too few to overload it. */
@@ -54,7 +43,7 @@ public final class Ingest {
     private long unsettledRecords;
     private long reportedNanos = System.nanoTime();
 
-    private Ingest(Reader reader, Allowance allowance, BadRecords badRecords, StarlingClient client, Tally tally) {
+    Ingest(Reader reader, Allowance allowance, BadRecords badRecords, StarlingClient client, Tally tally) {
         this.allowance = allowance;
         this.tally = tally;
         this.reader = reader;
@@ -62,118 +51,8 @@ public final class Ingest {
         this.client = client;
     }
 
-    /**
-     * Returns what came of it, in words.
-     *
-     * @param client must retry for {@link #RETRY_FOR}, and stop at a failure
-     * @param live whether the topics are sources, for which results wait
-     * @param sayBehind connects a client that is behind until it is closed
-     */
-    public static String run(
-            Preflight found,
-            StarlingClient client,
-            Destination destination,
-            Supplier<StarlingClient> sayBehind,
-            boolean live,
-            boolean untilCaughtUp,
-            BooleanSupplier stopped)
-            throws IOException {
-        List<String> topics = live ? found.kafka().topics : List.of();
-        Map<String, String> lasting = Maps.toMap(topics, found::sourceOf);
-        Map<String, String> passing = Maps.toMap(topics, found::passingSourceOf);
-        Map<String, String> sources = untilCaughtUp ? passing : lasting;
-        var lag = new Lag();
-        var calls = new ClusterCalls(stopped);
-        var bookmarks = new Bookmarks(client.sources(), found::sourceOf, calls);
-        try (var vouching = new Vouching(sources, untilCaughtUp ? lasting : passing, lag, client, calls, sayBehind)) {
-            Tally tally = readUntil(
-                    found,
-                    client,
-                    destination,
-                    lag,
-                    bookmarks,
-                    vouching,
-                    reader ->
-                            stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()),
-                    () -> {
-                        if (!stopped.getAsBoolean()) {
-                            vouching.end();
-                        }
-                    });
-            bookmarks.awaitSaved();
-            return tally.inWords();
-        }
-    }
-
-    /** @param onCommitted runs after the last commit, while the lag is still kept up to date */
-    private static Tally readUntil(
-            Preflight found,
-            StarlingClient client,
-            Destination destination,
-            Lag lag,
-            Bookmarks bookmarks,
-            Vouching vouching,
-            Predicate<Reader> enough,
-            Runnable onCommitted)
-            throws IOException {
-        KafkaOptions kafka = found.kafka();
-        var leaders = new Leaders(lag);
-        try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders, lag);
-                BrokerLinks links = kafka.links()) {
-            canvass.start();
-            var holes = new Holes(new Batches(links, leaders, kafka.isolationLevel()));
-            var tally = new Tally();
-            var allowance = new Allowance(client, destination.space());
-            // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
-            for (boolean first = true; ; first = false) {
-                Detour detour = leaders.detour();
-                KafkaOptions route = detour == null ? kafka : kafka.through(detour.brokers());
-                var keys = new PollBudget();
-                var values = new PollBudget();
-                try (Producer<byte[], byte[]> producer = route.producer();
-                        Topics topics = route.topics();
-                        Survey survey = new Survey(route::topics, lag, destination);
-                        var reader = new Reader(
-                                route.consumer(keys, values, found.brokers(), found.partitions()),
-                                List.of(keys, values),
-                                survey,
-                                new Partitions(
-                                        topics,
-                                        kafka.group,
-                                        kafka.start(),
-                                        lag,
-                                        new StoredOffsets(topics, bookmarks, destination)),
-                                holes,
-                                bookmarks,
-                                new TimeOrder(lag))) {
-                    new StoredOffsets(topics, bookmarks, destination).checkBeforeJoining();
-                    var ingest = new Ingest(reader, allowance, new BadRecords(producer, kafka.badTopic), client, tally);
-                    survey.start();
-                    reader.subscribe(kafka.topics, ingest.underWay());
-                    if (ingest.runUntil(vouching, enough, () -> !Objects.equals(detour, leaders.detour()))) {
-                        onCommitted.run();
-                        return tally;
-                    }
-                } catch (UnreleasedInstanceIdException taken) {
-                    if (first) {
-                        throw taken;
-                    }
-                    LOG.warning("Waiting for the group to miss this process's last consumer: " + taken.getMessage());
-                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-                }
-            }
-        } catch (Gap gap) {
-            vouching.register(); // The space lacks records, even if this is the first run.
-            throw gap;
-        } catch (KafkaException failure) {
-            throw kafka.inWords(failure);
-        } catch (LinkageError failure) {
-            throw KafkaOptions.withoutCodec(failure);
-        }
-    }
-
     /** Returns false if it must go on at other brokers. */
-    private boolean runUntil(Vouching vouching, Predicate<Reader> enough, BooleanSupplier rerouted) {
+    boolean runUntil(Vouching vouching, Predicate<Reader> enough, BooleanSupplier rerouted) {
         while (!enough.test(reader)) {
             if (rerouted.getAsBoolean()) {
                 reader.finishBriefly();
@@ -197,7 +76,7 @@ public final class Ingest {
         finishWhile(() -> true, Duration.ZERO);
     }
 
-    private Reader.UnderWay underWay() {
+    Reader.UnderWay underWay() {
         return new Reader.UnderWay() {
             @Override
             public boolean finishWithin(Duration patience) {
@@ -261,7 +140,7 @@ public final class Ingest {
         unsettledBytes -= unsettled.remove().bytes();
     }
 
-    private static final class Tally {
+    static final class Tally {
         final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
         String newestRejection = "";
 

@@ -48,6 +48,14 @@ public final class KafkaOptions {
     String group = "starling";
 
     @Option(
+            names = "--partitions",
+            paramLabel = "TOPIC=COUNT",
+            split = ",",
+            description =
+                    "Your word that every producer knows of so many partitions. It is asked for after a topic grew.")
+    Map<String, Integer> partitions = new HashMap<>();
+
+    @Option(
             names = "--bad-topic",
             paramLabel = "NAME",
             description = "Where bad records go, with their causes. Default: ${DEFAULT-VALUE}.")
@@ -66,6 +74,7 @@ public final class KafkaOptions {
         other.brokers = otherBrokers;
         other.topics = topics;
         other.group = group;
+        other.partitions = partitions;
         other.badTopic = badTopic;
         other.config = config;
         return other;
@@ -94,34 +103,44 @@ public final class KafkaOptions {
         return new BrokerLinks(settings());
     }
 
-    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values, int brokerCount, int partitions)
-            throws IOException {
+    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values, int brokerCount) throws IOException {
         if (topics.contains(badTopic)) {
             throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);
         }
-        Map<String, Object> settings = settings();
+        Map<String, Object> settings = consumerSettings(brokerCount, isolationLevel());
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none"); // Or it would skip deleted records unseen.
         // A killed process keeps its partitions for this long. Under the newer protocol only the broker may set it.
         if (!"consumer".equalsIgnoreCase(String.valueOf(settings.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG)))) {
             settings.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         }
         settings.put(ConsumerConfig.GROUP_ID_CONFIG, group);
-        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation());
+        return new KafkaConsumer<>(settings, keys, values);
+    }
+
+    /** Theirs is no group, and they pass over deleted records. */
+    Stretches.Consumers loneConsumers(int brokerCount) {
+        return (keys, values, isolation) -> {
+            Map<String, Object> settings = consumerSettings(brokerCount, isolation);
+            settings.keySet().removeIf(name -> name.startsWith("group."));
+            settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+            return new KafkaConsumer<>(settings, keys, values);
+        };
+    }
+
+    private Map<String, Object> consumerSettings(int brokerCount, IsolationLevel isolation) throws IOException {
+        Map<String, Object> settings = settings();
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);
         settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
-        // An added partition waits for this long, and results are stale meanwhile.
+        // A topic that was made again waits for this long, and results are stale meanwhile.
         settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
         // The consumer holds an answer from every broker at once, and this limit is for each.
         settings.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCHED_BYTES / Math.max(2, brokerCount));
-        // While partitions are merged, it holds an answer for each, and a quiet one must not delay the fetch of
-        // another.
-        settings.putIfAbsent(
-                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
-                Math.min(ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES, 2 * FETCHED_BYTES / partitions));
+        // A partition that is resumed waits for the fetch that is parked at its broker.
         settings.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
-        return new KafkaConsumer<>(settings, keys, values);
+        return settings;
     }
 
     Topics topics() throws IOException {
@@ -129,7 +148,8 @@ public final class KafkaOptions {
     }
 
     IsolationLevel isolationLevel() throws IOException {
-        return IsolationLevel.valueOf(isolation().toUpperCase(Locale.ROOT));
+        return IsolationLevel.valueOf(
+                setting(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed").toUpperCase(Locale.ROOT));
     }
 
     /** Where a partition without a committed offset starts, or null if that is an error. */
@@ -157,10 +177,6 @@ public final class KafkaOptions {
         Map<String, Object> settings = settings();
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-    }
-
-    private String isolation() throws IOException {
-        return setting(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     }
 
     private String setting(String name, String usual) throws IOException {

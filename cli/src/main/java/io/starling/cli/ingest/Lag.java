@@ -3,7 +3,6 @@ package io.starling.cli.ingest;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Maps;
 import io.starling.client.SourceLag;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,18 +37,6 @@ final class Lag {
      * @param disputed whether they know different topics of its name
      */
     record Leader(String topicId, int epoch, @Nullable Long confirmedNanos, boolean disputed) {}
-
-    /** @param caughtUpNanos when it last had no record that is not done by now */
-    record Progress(long caughtUpNanos, OffsetAndMetadata done, List<End> unreached) {
-        /** When it last had no record from this offset on. */
-        long endedBelowNanos(long offset) {
-            long nanos = caughtUpNanos;
-            for (End end : unreached) {
-                nanos = end.offset <= offset ? end.atNanos : nanos;
-            }
-            return nanos;
-        }
-    }
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
@@ -196,10 +183,10 @@ final class Lag {
                 : List.copyOf(lags);
     }
 
-    synchronized Map<TopicPartition, Progress> progressOf(String topic) {
-        return Map.copyOf(Maps.transformValues(
-                Maps.filterKeys(partitions, each -> each.topic().equals(topic)),
-                each -> new Progress(each.caughtUpNanos, each.done, List.copyOf(each.ends))));
+    /** Where its leader's log has lately ended, or 0 if that is all done or not known. */
+    synchronized long newestEnd(TopicPartition name) {
+        Partition partition = partitions.get(name);
+        return partition == null || partition.ends.isEmpty() ? 0 : partition.ends.getLast().offset;
     }
 
     private static Duration toLag(long nanos) {

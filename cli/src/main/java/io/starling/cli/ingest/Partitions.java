@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +39,7 @@ final class Partitions {
     private final Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
 
     /** The id that each topic had when it was first seen. */
-    private final Map<String, String> firstIds = new HashMap<>();
+    private final Map<String, String> firstIds;
 
     /**
      * By a topic's id, how many partitions it had when the group began with it, or 0 if it was made again. All records of
@@ -49,10 +48,19 @@ final class Partitions {
     private final Map<String, Integer> firstWidths = new HashMap<>();
 
     private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
-    private final Map<String, Growth> growthById = new HashMap<>();
 
-    /** @param start where a partition without a committed offset starts, or null if that is an error */
-    Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag, StoredOffsets stored) {
+    /**
+     * @param start where a partition without a committed offset starts, or null if that is an error
+     * @param firstIds is kept up to date, and passes from each reader of a process to the next
+     */
+    Partitions(
+            Topics topics,
+            String group,
+            @Nullable OffsetSpec start,
+            Lag lag,
+            StoredOffsets stored,
+            Map<String, String> firstIds) {
+        this.firstIds = firstIds;
         this.topics = topics;
         this.group = group;
         this.start = start;
@@ -73,10 +81,8 @@ final class Partitions {
     /**
      * The leader's epoch goes into the metadata. A consumer that reads one of a deleted topic in its proper field takes
      * the new topic's leaders for outdated, and never fetches from them.
-     *
-     * @param more what else to say with a partition's offset
      */
-    Map<TopicPartition, OffsetAndMetadata> commits(BiFunction<TopicPartition, Long, String> more) {
+    Map<TopicPartition, OffsetAndMetadata> commits(Widths widths) {
         Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
         done.forEach((partition, each) -> commits.put(
                 partition,
@@ -84,9 +90,7 @@ final class Partitions {
                         each.offset(),
                         each.metadata()
                                 + stored.destination.inWords()
-                                + Objects.requireNonNull(growthById.get(each.metadata()))
-                                        .inWords()
-                                + more.apply(partition, each.offset())
+                                + widths.inWords(each.metadata())
                                 + FIRST_WIDTH
                                 + firstWidths.get(each.metadata())
                                 + backlog(partition).inWords(each.offset())
@@ -102,19 +106,6 @@ final class Partitions {
                         firstWidths.getOrDefault(each.metadata(), 0),
                         each.offset(),
                         each.leaderEpoch())));
-    }
-
-    /** By the name of each topic that has been placed. */
-    Map<String, Growth> growthIn(Layout layout, long nowNanos) {
-        Map<String, Growth> byTopic = new HashMap<>();
-        layout.ids().forEach((topic, id) -> {
-            Growth growth = growthById.get(id);
-            if (growth != null) {
-                growth.onWidth(layout.width(topic), nowNanos);
-                byTopic.put(topic, growth);
-            }
-        });
-        return byTopic;
     }
 
     static Optional<Integer> epochOf(OffsetAndMetadata offset) {
@@ -155,7 +146,6 @@ final class Partitions {
         Set<TopicPartition> taken = Set.copyOf(Sets.difference(existing, done.keySet()));
         Map<TopicPartition, OffsetAndMetadata> committed = taken.isEmpty() ? Map.of() : stored.of(taken, layout);
         learnFirstWidths(layout, committed);
-        learnGrowth(layout, existing, committed);
         learnBacklogs(taken, committed);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
@@ -195,20 +185,6 @@ final class Partitions {
                         (same, each) -> each.offset() > end.offset()
                                 ? each
                                 : new OffsetAndMetadata(each.offset(), end.leaderEpoch(), each.metadata())));
-    }
-
-    private void learnGrowth(Layout layout, Set<TopicPartition> own, Map<TopicPartition, OffsetAndMetadata> committed) {
-        for (TopicPartition partition : own) {
-            growthById.computeIfAbsent(
-                    layout.ids().get(partition.topic()),
-                    id -> new Growth(
-                            firstWidths.getOrDefault(id, 0),
-                            Maps.filterEntries(
-                                            committed,
-                                            each -> each.getKey().topic().equals(partition.topic())
-                                                    && !Layout.isOfAnotherTopic(id, each.getValue()))
-                                    .values()));
-        }
     }
 
     private void learnBacklogs(Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed) {

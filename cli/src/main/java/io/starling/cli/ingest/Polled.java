@@ -1,8 +1,6 @@
 package io.starling.cli.ingest;
 
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,20 +26,12 @@ record Polled(List<ConsumerRecord<byte[], byte[]>> records, Map<TopicPartition, 
             taken.nextOffsets.putAll(nextOffsets);
             nextOffsets.clear();
         } else {
-            // A record may have been moved ahead of others in its partition, which no commit may pass.
-            Map<TopicPartition, Long> ends =
-                    new HashMap<>(Maps.transformValues(nextOffsets, OffsetAndMetadata::offset));
-            records.forEach(
-                    left -> ends.computeIfPresent(partitionOf(left), (same, end) -> Math.min(end, left.offset())));
-            taken.records.stream()
-                    .filter(record -> record.offset() < ends.getOrDefault(partitionOf(record), 0L))
-                    .sorted(Comparator.comparingLong(ConsumerRecord::offset))
-                    .forEach(record -> taken.nextOffsets.put(partitionOf(record), after(record)));
+            taken.records.forEach(record -> taken.nextOffsets.put(partitionOf(record), after(record)));
         }
         return taken;
     }
 
-    static OffsetAndMetadata after(ConsumerRecord<?, ?> record) {
+    private static OffsetAndMetadata after(ConsumerRecord<?, ?> record) {
         return new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "");
     }
 

@@ -71,17 +71,22 @@ final class PolledBatch {
     List<Rejected> conclude(Map<Outcome, Long> counts) {
         counts.merge(Outcome.INVALID, (long) rejected.size(), Long::sum);
         for (int index = 0; index < sent.size(); index++) {
-            Outcome outcome = Objects.requireNonNull(results).outcome(index);
-            if (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN) {
-                throw new IllegalStateException("The cluster did not take a record, so its offset stays uncommitted: "
-                        + results.get(index).error());
-            }
+            Outcome outcome = finalOutcome(Objects.requireNonNull(results), index);
             if (outcome == Outcome.INVALID) {
                 rejected.add(new Rejected(sent.get(index), results.get(index).error()));
             }
             counts.merge(outcome, 1L, Long::sum);
         }
         return rejected;
+    }
+
+    static Outcome finalOutcome(WriteResults results, int index) {
+        Outcome outcome = results.outcome(index);
+        if (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN) {
+            throw new IllegalStateException("The cluster did not take a record, so its offset stays uncommitted: "
+                    + results.get(index).error());
+        }
+        return outcome;
     }
 
     /** A record may be read again at any later time. Only sequence numbers make that harmless, so marks are refused. */

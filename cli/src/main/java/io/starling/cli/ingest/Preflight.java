@@ -14,24 +14,26 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 
 /** What the brokers say before anything is read or registered, so that a misspelt option leaves no source behind. */
-public record Preflight(KafkaOptions kafka, String clusterId, int brokers, int partitions) {
+public record Preflight(KafkaOptions kafka, String clusterId, int brokers) {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     public static Preflight check(KafkaOptions kafka) throws IOException {
-        try (Consumer<?, ?> consumer = kafka.consumer(new PollBudget(), new PollBudget(), 1, 1);
+        for (String topic : kafka.partitions.keySet()) {
+            if (!kafka.topics.contains(topic)) {
+                throw BadInput.of("--partitions names %s, which is not among --topic", BadInput.quote(topic));
+            }
+        }
+        try (Consumer<?, ?> consumer = kafka.consumer(new PollBudget(), new PollBudget(), 1);
                 Producer<?, ?> producer = kafka.producer();
                 Topics topics = kafka.topics()) {
-            int partitions = 0;
             for (String topic : kafka.topics) {
-                int width = consumer.partitionsFor(topic, PATIENCE).size();
-                partitions += width;
-                if (width == 0) {
+                if (consumer.partitionsFor(topic, PATIENCE).isEmpty()) {
                     throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));
                 }
             }
             producer.partitionsFor(kafka.badTopic); // A missing topic must not wait for the first bad record to show.
             kafka.start();
-            return new Preflight(kafka, topics.clusterId(), topics.brokerCount(), partitions);
+            return new Preflight(kafka, topics.clusterId(), topics.brokerCount());
         } catch (KafkaException failure) {
             throw kafka.inWords(failure);
         }

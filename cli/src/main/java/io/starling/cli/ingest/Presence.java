@@ -19,7 +19,7 @@ final class Presence {
         askedNanos = nowNanos - ASK_EVERY.toNanos();
     }
 
-    /** Never waits. Throws the last failure once all calls have failed for {@link Ingest#RETRY_FOR}. */
+    /** Never waits. Throws the last failure once all calls have failed for {@link ClusterCalls#RETRY_FOR}. */
     void check(long nowNanos) {
         if (!answer.isDone()) {
             return;
@@ -27,7 +27,7 @@ final class Presence {
         awayNanos = answer.isCompletedExceptionally()
                 ? OptionalLong.of(awayNanos.orElse(askedNanos))
                 : OptionalLong.empty();
-        if (askedNanos - awayNanos.orElse(askedNanos) >= Ingest.RETRY_FOR.toNanos()) {
+        if (askedNanos - awayNanos.orElse(askedNanos) >= ClusterCalls.RETRY_FOR.toNanos()) {
             answer.join();
         }
         if (nowNanos - askedNanos >= ASK_EVERY.toNanos()) {

@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.starling.cli.ingest.Topics.Layout;
@@ -62,7 +63,8 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     private final Partitions partitions;
     private final Holes holes;
     private final Bookmarks bookmarks;
-    private final TimeOrder order;
+    private final Widths widths;
+    private final GrowthCheck growth;
 
     /** In each partition, the offset after those that were given out or wait for their turn. */
     private final Map<TopicPartition, Long> given = new HashMap<>();
@@ -70,7 +72,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     /** By the listener's calls. Under the newer group protocol, the consumer's own set shrinks some polls later. */
     private final Set<TopicPartition> own = new HashSet<>();
 
-    /** Those whose turn has come, but which were too many for one batch. */
+    /** Those that were fetched, but were too many for one batch. */
     private Polled due = new Polled();
 
     private UnderWay underWay = patience -> true;
@@ -90,14 +92,16 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             Partitions partitions,
             Holes holes,
             Bookmarks bookmarks,
-            TimeOrder order) {
+            Widths widths,
+            GrowthCheck growth) {
         this.consumer = consumer;
         this.budgets = budgets;
         this.survey = survey;
         this.partitions = partitions;
         this.holes = holes;
         this.bookmarks = bookmarks;
-        this.order = order;
+        this.widths = widths;
+        this.growth = growth;
     }
 
     void subscribe(List<String> names, UnderWay underWay) {
@@ -123,6 +127,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
         InvalidOffsetException invalid = null;
         try {
+            consumer.resume(Set.copyOf(Sets.intersection(consumer.paused(), own)));
             budgets.forEach(PollBudget::renew);
             records = consumer.poll(patience);
         } catch (InvalidOffsetException failure) {
@@ -132,11 +137,17 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         }
         try {
             layout = survey.layout();
+            widths.check(layout);
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
+                growth.check(records.nextOffsets());
                 stopAtDeleted(records);
-                return inOrder(records);
+                return giveOut(records);
             }
             goBack(invalid);
+        } catch (Widths.Outgrown outgrown) {
+            finishBriefly();
+            bookmarks.save(partitions.toBookmarks());
+            throw outgrown;
         } catch (RetriableException failure) {
             onWait(failure);
         }
@@ -239,26 +250,12 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         underWay.disown(gone);
         own.removeAll(gone);
         gone.forEach(given::remove);
-        order.drop(gone);
         partitions.forget(gone);
     }
 
-    private Polled inOrder(ConsumerRecords<byte[], byte[]> records) {
-        long nowNanos = System.nanoTime();
-        order.add(records, given, nowNanos).forEach((partition, next) -> {
-            given.put(partition, next.offset());
-            if (!next.equals(records.nextOffsets().get(partition))) {
-                consumer.seek(partition, next);
-            }
-        });
-        Polled due = order.take(own, partitions.growthIn(layout, nowNanos));
-        Set<TopicPartition> sated = order.sated(own.size());
-        Set<TopicPartition> paused = Sets.intersection(consumer.paused(), own);
-        if (!sated.equals(paused)) {
-            consumer.resume(Set.copyOf(Sets.difference(paused, sated)));
-            consumer.pause(sated);
-        }
-        return due;
+    private Polled giveOut(ConsumerRecords<byte[], byte[]> records) {
+        records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
+        return new Polled(Lists.newArrayList(records), new HashMap<>(records.nextOffsets()));
     }
 
     private void stopAtDeleted(ConsumerRecords<byte[], byte[]> records) {
@@ -283,8 +280,9 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             ahead = true;
             return;
         }
-        order.drop(own);
+        growth.forget();
         layout = survey.askLayout();
+        widths.check(layout);
         partitions.place(own, layout);
         if (invalid instanceof OffsetOutOfRangeException outOfRange) {
             commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
@@ -321,6 +319,6 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     /** Brokers refuse the offsets of a deleted topic, and with them the others. */
     private Map<TopicPartition, OffsetAndMetadata> committable() {
-        return Map.copyOf(Maps.filterKeys(partitions.commits(order::inWords), layout.partitions()::contains));
+        return Map.copyOf(Maps.filterKeys(partitions.commits(widths), layout.partitions()::contains));
     }
 }

@@ -10,11 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /** How far the group has read into this space: by its commits in Kafka, and else by the space's own bookmarks. */
@@ -29,15 +27,6 @@ final class StoredOffsets {
         this.topics = topics;
         this.bookmarks = bookmarks;
         this.destination = destination;
-    }
-
-    /** Refuses another space's group before this process joins it, and so takes no partition from its readers. */
-    void checkBeforeJoining() {
-        try {
-            var unused = of(Set.of(), topics.layout());
-        } catch (RetriableException failure) {
-            LOG.log(Level.FINE, "The group is checked only once it has given this process partitions", failure);
-        }
     }
 
     /**

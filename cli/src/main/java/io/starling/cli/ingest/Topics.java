@@ -89,9 +89,9 @@ class Topics implements AutoCloseable {
             try {
                 TopicDescription topic = await(answer);
                 if (Uuid.ZERO_UUID.equals(topic.topicId())) {
-                    throw new UnsupportedVersionException(
-                            "The brokers give the topic " + name + " no id, so its records"
-                                    + " could be skipped unseen if it is made again. Upgrade them to Kafka 2.8 or later");
+                    throw new UnsupportedVersionException("The brokers give the topic " + name
+                            + " no id, so its records could be skipped unseen if it is made again. They need Kafka 2.8"
+                            + " or later, and an inter.broker.protocol.version of 2.8 or later");
                 }
                 layout.ids.put(name, Layout.toId(topic.topicId()));
                 topic.partitions().forEach(each -> layout.partitions.add(new TopicPartition(name, each.partition())));
@@ -103,18 +103,25 @@ class Topics implements AutoCloseable {
     }
 
     Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
-        return new HashMap<>(Maps.transformValues(list(partitions, which), ListOffsetsResultInfo::offset));
+        return new HashMap<>(Maps.transformValues(list(partitions, which, isolation), ListOffsetsResultInfo::offset));
     }
 
     /** Each has the epoch of the present leader. */
     Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> partitions) {
-        return partitions.isEmpty() ? Map.of() : list(partitions, OffsetSpec.latest());
+        return partitions.isEmpty() ? Map.of() : list(partitions, OffsetSpec.latest(), isolation);
     }
 
-    private Map<TopicPartition, ListOffsetsResultInfo> list(Set<TopicPartition> partitions, OffsetSpec which) {
+    /** The offsets after all that Kafka has confirmed to producers, whose transactions may be open. */
+    Map<TopicPartition, Long> replicatedEnds(Set<TopicPartition> partitions) {
+        return Map.copyOf(Maps.transformValues(
+                list(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED), ListOffsetsResultInfo::offset));
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> list(
+            Set<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         partitions.forEach(partition -> asked.put(partition, which));
-        return await(admin.listOffsets(asked, new ListOffsetsOptions(isolation).timeoutMs(PATIENCE_MS))
+        return await(admin.listOffsets(asked, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
                 .all());
     }
 

@@ -4,7 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cli.ingest.ClusterCalls;
 import io.starling.cli.ingest.Destination;
-import io.starling.cli.ingest.Ingest;
+import io.starling.cli.ingest.Job;
 import io.starling.cli.ingest.KafkaOptions;
 import io.starling.cli.ingest.Preflight;
 import io.starling.client.StarlingClient;
@@ -55,9 +55,9 @@ public final class IngestCommand implements Callable<Integer> {
             }
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
             var client = StarlingClient.connect(
-                    destination.bind(server.forJob(!notLive)).retryFor(Ingest.RETRY_FOR));
-            System.out.println(Ingest.run(
-                    checkBrokers(), client, destination, this::sayBehind, !notLive, untilCaughtUp, () -> stopped));
+                    destination.bind(server.forJob(!notLive)).retryFor(ClusterCalls.RETRY_FOR));
+            var job = new Job(checkBrokers(), client, destination, () -> stopped);
+            System.out.println(job.run(this::sayBehind, !notLive, untilCaughtUp));
         } finally {
             ended.countDown();
         }

@@ -42,14 +42,14 @@ class PartitionsTest {
         }
         start();
         deleteBelow(1);
-        committed.putAll(partitions.commits((partition, offset) -> ""));
+        committed.putAll(partitions.commits(Widths.of(layout)));
         start();
         deleteBelow(2);
         assertThat(partitions.done().get(OWN).offset()).isEqualTo(2);
 
         partitions.onDone(Map.of(OWN, new OffsetAndMetadata(3)));
         assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
-        committed.putAll(partitions.commits((partition, offset) -> ""));
+        committed.putAll(partitions.commits(Widths.of(layout)));
         start();
         assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
     }
@@ -107,7 +107,7 @@ class PartitionsTest {
         start();
         read(0);
         assertThatThrownBy(() -> partitions.onCompacted(OWN, 1)).hasMessageContaining("--to-earliest");
-        committed.putAll(partitions.commits((partition, offset) -> ""));
+        committed.putAll(partitions.commits(Widths.of(layout)));
         start();
 
         assertThatThrownBy(() -> partitions.onCompacted(OWN, 1)).hasMessageContaining("--to-earliest");
@@ -171,7 +171,7 @@ class PartitionsTest {
         fill(5);
         committed.put(OWN, new OffsetAndMetadata(0));
         start();
-        committed.putAll(partitions.commits((partition, offset) -> ""));
+        committed.putAll(partitions.commits(Widths.of(layout)));
         start();
 
         partitions.onCompacted(OWN, 1);
@@ -202,7 +202,8 @@ class PartitionsTest {
                 "group",
                 reset,
                 new Lag(),
-                new StoredOffsets(new Brokers(), bookmarks, new Destination("cluster", "default", 0)));
+                new StoredOffsets(new Brokers(), bookmarks, new Destination("cluster", "default", 0)),
+                new HashMap<>());
         partitions.place(layout.partitions(), layout);
     }
 

@@ -15,13 +15,13 @@ class PolledTest {
     @Test
     void aPartsOffsetPassesNoRecordThatIsLeft() {
         var polled = new Polled();
-        LongStream.of(0, 3, 9, 1, 2, 4)
+        LongStream.of(0, 1, 3, 4, 6, 7)
                 .forEach(offset -> polled.records().add(new ConsumerRecord<>("fixes", 0, offset, null, null)));
-        polled.nextOffsets().putAll(at(6));
+        polled.nextOffsets().putAll(at(9));
 
-        assertThat(polled.takeFirst(3).nextOffsets()).isEqualTo(at(1));
-        assertThat(polled.takeFirst(2).nextOffsets()).isEqualTo(at(3));
-        assertThat(polled.takeFirst(2).nextOffsets()).isEqualTo(at(6));
+        assertThat(polled.takeFirst(3).nextOffsets()).isEqualTo(at(4));
+        assertThat(polled.takeFirst(2).nextOffsets()).isEqualTo(at(7));
+        assertThat(polled.takeFirst(2).nextOffsets()).isEqualTo(at(9));
         assertThat(polled).isEqualTo(new Polled());
     }
 

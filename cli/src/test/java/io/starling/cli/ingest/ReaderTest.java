@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,8 +24,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -37,6 +35,8 @@ class ReaderTest {
     private static final Destination HERE = new Destination("cluster", "default", 0);
 
     private Set<TopicPartition> existing = Set.of(KEPT, GIVEN_UP);
+    private Set<TopicPartition> atTheLeader = existing;
+    private int questions;
     private final Lag lag = new Lag();
     private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
     private final Bookmarks bookmarks = new Bookmarks(null, null, null) {
@@ -49,7 +49,12 @@ class ReaderTest {
         void save(Map<TopicPartition, Bookmark> present) {}
     };
     private final Partitions partitions = new Partitions(
-            new Brokers(), "group", OffsetSpec.earliest(), lag, new StoredOffsets(new Brokers(), bookmarks, HERE));
+            new Brokers(),
+            "group",
+            OffsetSpec.earliest(),
+            lag,
+            new StoredOffsets(new Brokers(), bookmarks, HERE),
+            new HashMap<>());
 
     @Test
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
@@ -67,26 +72,39 @@ class ReaderTest {
     }
 
     @Test
-    void revokedPartitionsLeaveTheirShareOfTheRoomToTheOthers() throws Exception {
-        List<TopicPartition> all = IntStream.range(0, 64)
-                .mapToObj(each -> new TopicPartition("fixes", each))
-                .toList();
-        existing = Set.copyOf(all);
+    void aRecordThatCameAfterAGrowthIsNotGivenOutThoughOnlyItsLeaderKnowsYet() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
-        var reader = readerOf(consumer);
+        var reader = placed(consumer);
+        consumer.addRecord(record(0));
+        reader.onDone(reader.poll(Duration.ZERO).nextOffsets());
+
+        atTheLeader = Set.of(KEPT, GIVEN_UP, new TopicPartition("fixes", 2));
+        consumer.addRecord(record(1));
+
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
+        assertThat(consumer.committed(Set.of(KEPT)).get(KEPT).offset()).isEqualTo(1);
+    }
+
+    @Test
+    void aGrowthStopsAReaderThatGetsNoRecord() throws Exception {
+        var reader = readerOf(new MockConsumer<>("none"));
         reader.subscribe(List.of("fixes"), patience -> true);
-        consumer.rebalance(all);
-        reader.poll(Duration.ZERO);
-        reader.onPartitionsRevoked(all.subList(2, all.size()));
-        consumer.addRecord(record(0, 0, (int) TimeOrder.MOST_BYTES));
-        assertThat(reader.poll(Duration.ZERO).records()).isEmpty();
+        existing = Set.of(KEPT, GIVEN_UP, new TopicPartition("fixes", 2));
+
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
+    }
+
+    @Test
+    void theLeaderIsAskedOnceForABacklogAndAgainForWhatComesLater() throws Exception {
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var reader = placed(consumer);
+        lag.onEnds(Map.of(KEPT, new ListOffsetsResultInfo(3, -1, Optional.empty())), 0, 0);
 
         for (int offset = 0; offset < 4; offset++) {
-            consumer.addRecord(record(1, offset, 1 << 20));
+            consumer.addRecord(record(offset));
+            assertThat(reader.poll(Duration.ZERO).records()).hasSize(1);
+            assertThat(questions).isEqualTo(offset < 3 ? 1 : 2);
         }
-        reader.poll(Duration.ZERO);
-
-        assertThat(consumer.position(all.get(1))).isEqualTo(4);
     }
 
     @Test
@@ -106,30 +124,29 @@ class ReaderTest {
         try (var survey = new Survey(Brokers::new, lag, HERE)) {
             survey.askLayout();
             survey.askCommits();
+            lag.onEnds(Map.of(GIVEN_UP, new ListOffsetsResultInfo(5, -1, Optional.empty())), 0, 0);
             committed.put(GIVEN_UP, new OffsetAndMetadata(5, "topic-id:1 into:cluster/staging@7"));
             survey.askCommits();
 
-            assertThat(lag.progressOf("fixes").get(GIVEN_UP).done().offset()).isZero();
+            assertThat(lag.newestEnd(GIVEN_UP)).as("an end that is not reached").isEqualTo(5);
             assertThatThrownBy(survey::checkDestination).hasMessageContaining("into cluster/staging@7");
         }
     }
 
-    private static ConsumerRecord<byte[], byte[]> record(int partition, long offset, int bytes) {
-        return new ConsumerRecord<>(
-                "fixes",
-                partition,
-                offset,
-                0,
-                TimestampType.CREATE_TIME,
-                0,
-                bytes,
-                null,
-                new byte[1],
-                new RecordHeaders(),
-                Optional.empty());
+    private static ConsumerRecord<byte[], byte[]> record(long offset) {
+        return new ConsumerRecord<>("fixes", KEPT.partition(), offset, null, new byte[1]);
+    }
+
+    private Reader placed(MockConsumer<byte[], byte[]> consumer) throws IOException {
+        var reader = readerOf(consumer);
+        reader.subscribe(List.of("fixes"), patience -> true);
+        consumer.rebalance(List.of(KEPT, GIVEN_UP));
+        reader.poll(Duration.ZERO);
+        return reader;
     }
 
     private Reader readerOf(MockConsumer<byte[], byte[]> consumer) throws IOException {
+        Widths widths = Widths.of(new Brokers().layout());
         return new Reader(
                 consumer,
                 List.of(),
@@ -137,7 +154,11 @@ class ReaderTest {
                 partitions,
                 new Holes(null),
                 bookmarks,
-                new TimeOrder(lag));
+                widths,
+                new GrowthCheck(widths, lag, asked -> {
+                    questions++;
+                    return List.of(new Layout(Map.of("fixes", "topic-id:1"), atTheLeader));
+                }));
     }
 
     private final class Brokers extends Topics {

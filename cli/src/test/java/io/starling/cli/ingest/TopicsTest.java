@@ -22,6 +22,6 @@ class TopicsTest {
         Admin admin = Reflection.newProxy(Admin.class, (proxy, method, arguments) -> answer);
 
         assertThatThrownBy(new Topics(admin, List.of("fixes"), "group", IsolationLevel.READ_COMMITTED)::layout)
-                .hasMessageContaining("Kafka 2.8");
+                .hasMessageContainingAll("Kafka 2.8", "inter.broker.protocol.version");
     }
 }
