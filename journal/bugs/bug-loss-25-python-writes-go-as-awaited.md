@@ -8,11 +8,11 @@
 
 **What failed.** At first, whichever coroutine started also started all earlier ones. The independent try prepared five claims and awaited them until one won. The next write then sent the other four, so that fix was undone.
 
-**Fix.** Each call gets a number. Those that start in one turn of the event loop are queued at its end, by their numbers. Nothing is sent that has not been started. On three real nodes, `as_completed` now gives all 40 events, where it gave 6.
+**The first fix** queued the calls that started in one turn of the event loop by their numbers. A call that started later, as behind a semaphore, still went behind those that had left.
 
-**Cost.** A write leaves one turn of the loop later.
+**Fix.** `write` takes its turn at the call, as in TypeScript, and its coroutine only waits (`calls.py`). Claims, renewals and releases stay lazy, since a program may prepare spares.
+Later calls wait up to 10 ms for one to start, because `gather` and `wait_for` take some turns of the loop to do so. No order rests on that time: a lazy call that starts after a later write to its object has left raises, and sends nothing.
 
-**What stays.** A call that starts only in a later turn, as behind a semaphore, still follows the later calls that have left. Until it starts, nothing tells it from one that will never be awaited.
-To send it would record the fence events of a report that nobody asked to send, and to wait for it would hang a program that awaits the later call first.
+**Cost.** A `write` that is never awaited is now sent, unless its coroutine is closed or cancelled first. A spare claim delays the calls behind it once, by 10 ms.
 
-**Tests.** In `test_backlog.py`, `test_calls_that_start_together_keep_their_order` and the four after it, of which the last two also passed before. `test_calls_keep_their_order_however_they_are_awaited` shows what stays, and is expected to fail.
+**Tests.** In `test_backlog.py`, `test_writes_keep_their_order_however_they_are_awaited` and the four after it.

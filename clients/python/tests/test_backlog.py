@@ -9,7 +9,7 @@ import unittest
 from unittest import mock
 
 from aiohttp import test_utils, web
-from starling_client import Starling
+from starling_client import Starling, StarlingError
 from starling_client.route import Route
 
 
@@ -201,16 +201,72 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.sent, [report("car"), report("car", 3)])
         self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
 
-    @unittest.expectedFailure  # loss-25: a call that is awaited only after a later one cannot be told from a spare.
-    async def test_calls_keep_their_order_however_they_are_awaited(self):
-        calls = [self.starling.write([report("car")]), self.starling.claim("car", "claimed", "ride", 600),
-                 self.starling.release("car", "claimed", "ride"), self.starling.write([report("car", 2)])]
+    async def test_writes_keep_their_order_however_they_are_awaited(self):
+        calls = [self.starling.write([report("car", seq)]) for seq in (1, 2)]
         self.starling.write([report("closed")]).close()
         calls.append(self.starling.write([report("car", 3)]))
         for call in reversed(calls):
             await call
-        self.assertEqual([write.get("seq", "claim" if "add" in write else "release") for write in self.sent],
-                         [1, "claim", "release", 2, 3])
+        self.assertEqual(self.sent, [report("car", seq) for seq in (1, 2, 3)])
+
+    async def test_a_write_leaves_before_it_is_awaited(self):
+        call = self.starling.write([report("slow")])
+        await asyncio.wait_for(self.held.wait(), 20)
+        self.freed.set()
+        self.assertEqual((await call)[0]["outcome"], "applied")
+
+    async def test_a_claim_that_is_overtaken_raises_and_sends_nothing(self):
+        late = [self.starling.claim("car", "claimed", "ride", 600), self.starling.release("car", "claimed", "ride")]
+        spare = self.starling.claim("van", "claimed", "ride", 600)
+        await self.starling.write([report("car")])
+        for call in late:
+            with self.assertRaisesRegex(StarlingError, "later write to car"):
+                await call
+        self.assertEqual(self.sent, [report("car")])
+        self.assertEqual((await spare)["outcome"], "applied")
+
+    async def test_a_claim_that_takes_some_turns_to_start_is_not_overtaken(self):
+        async def slowly(call):
+            for _ in range(3):
+                await asyncio.sleep(0)
+            return await call
+
+        with mock.patch("starling_client.calls.START_SECONDS", 600):
+            await asyncio.gather(slowly(self.starling.claim("car", "claimed", "ride", 600)),
+                                 self.starling.write([report("car")]))
+        self.assertEqual([write["op"] for write in self.sent], ["mark", "update"])
+
+    async def test_another_threads_writes_keep_their_order(self):
+        def write_all():
+            calls = [self.starling.write([report("car", seq)]) for seq in range(40)]
+            for call in reversed(calls):
+                asyncio.run_coroutine_threadsafe(call, loop).result()
+
+        loop = asyncio.get_running_loop()
+        await asyncio.to_thread(write_all)
+        self.assertEqual([write["seq"] for write in self.sent], list(range(40)))
+
+    async def test_a_write_that_is_withdrawn_counts_for_nothing_wherever_it_is(self):
+        sent = asyncio.create_task(self.starling.write([report("slow")]))
+        await self.held.wait()
+        queued = asyncio.create_task(self.starling.write([report("slow", 2)]))
+        refused = asyncio.create_task(self.starling.write([report("unheard")]))
+        while report("unheard") not in self.sent:
+            await asyncio.sleep(0.01)
+        new = asyncio.create_task(self.starling.write([report("car")]))
+        await asyncio.sleep(0)
+        for call in (sent, queued, refused, new):
+            call.cancel()
+        await self.starling.write([report("unheard", 0), report("car", 0)])
+        self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
+
+    async def test_so_does_one_that_is_closed_while_it_is_retried(self):
+        call = self.starling.write([report("unheard")])
+        while not self.sent:
+            await asyncio.sleep(0.01)
+        call.close()
+        await self.starling.write([report("unheard", 0)])
+        self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
 
     async def test_what_is_given_up_behind_a_new_id_without_room_makes_nothing_stale(self):
         self.starling._nodes.retry_for, self.snapshot = 0, 9

@@ -1,5 +1,4 @@
 """The client's calls."""
-import itertools
 import json
 import ssl
 import time
@@ -9,11 +8,11 @@ from urllib.parse import quote
 
 from .arguments import copies_arguments
 from .backlog import Backlog
+from .calls import Calls
 from .fences import Events, FenceOp, FenceResult, change
 from .messages import (
     Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_member)
 from .nodes import Nodes
-from .order import with_release_key
 from .route import Route
 from .spaces import Space, SpaceLimits, path_of
 from .stream import Stream
@@ -37,9 +36,7 @@ class Starling:
         self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience, space), patience, retry_for)
         self._backlog = Backlog(self._nodes.route)
         self._stream = Stream(self._nodes, self._backlog)
-        self._turns = Turns(self._nodes, self._backlog)
-        # A write is numbered as it is called. Its coroutine may start after those of later calls.
-        self._numbers = itertools.count()
+        self._calls = Calls(Turns(self._nodes, self._backlog).queue)
 
     async def __aenter__(self) -> Self:
         return self
@@ -56,28 +53,33 @@ class Starling:
     def write(self, writes: Iterable[Write], *, live: bool = True) -> Coroutine[Any, Any, list[WriteResult]]:
         """Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
 
+        The writes take their turn at the call and the coroutine only waits. Cancel it to withdraw them.
+
         :param live: False for a file's load, whose waits then make nobody's results stale
         """
-        return self._write(next(self._numbers), writes, live)
+        return self._calls.eager(list(writes), live)
 
     @copies_arguments
     def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
               condition: Filter | None = None) -> Coroutine[Any, Any, WriteResult]:
-        """Of the holders who want this mark on an object that is there and matches, one gets `applied`."""
-        return self._mark(next(self._numbers), {
+        """Of the holders who want this mark on an object that is there and matches, one gets `applied`.
+
+        This and the next two leave only when they are awaited, and raise if a later write to the object has left.
+        """
+        return self._mark({
             "op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds,
             "if": condition or {}, "key": uuid.uuid4().hex})
 
     @copies_arguments
     def renew(self, id: str, mark: str, holder: str, ttl_seconds: float) -> Coroutine[Any, Any, WriteResult]:
         """`conflict` means that the claim is lost."""
-        return self._mark(next(self._numbers), {
+        return self._mark({
             "op": "mark", "id": id, "add": [mark], "holder": holder, "ttlSeconds": ttl_seconds, "renew": True})
 
     @copies_arguments
     def release(self, id: str, mark: str, holder: str) -> Coroutine[Any, Any, WriteResult]:
         """Leaves another holder's mark alone."""
-        return self._mark(next(self._numbers), {"op": "mark", "id": id, "drop": [mark], "holder": holder})
+        return self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
 
     @copies_arguments
     async def query(self, query: Query) -> Result:
@@ -135,21 +137,10 @@ class Starling:
         made = next((space["made"] for space in listed["spaces"] if space["name"] == name), None)
         seen = listed.get("version", 0)
         if made is not None or seen:  # A put of an absent space may be on its way.
-            try:
-                await self._fetch(path_of(name, seen=seen, made=made or 0), None, "DELETE")
-            except StarlingError as refusal:
-                if "parameter 'made' is unknown" not in str(refusal):  # So says a node of 0.6.0.
-                    raise
-                await self._fetch(path_of(name), None, "DELETE")
+            await self._fetch(path_of(name, seen=seen, made=made or 0), None, "DELETE")
 
-    async def _write(self, number: int, writes: Iterable[Write], live: bool) -> list[WriteResult]:
-        return await self._turns.write(number, [with_release_key(write) for write in writes], live)
-
-    async def _mark(self, number: int, mark: Mark) -> WriteResult:
-        [result] = await self._write(number, [mark], live=True)
-        if result["outcome"] == "invalid":
-            raise StarlingError(result["error"])
-        return result
+    def _mark(self, mark: Mark) -> Coroutine[Any, Any, WriteResult]:
+        return self._calls.lazy(mark, only_valid)
 
     async def _read(self, path: str, body: bytes | None, method: str = "") -> Any:
         reply = await self._fetch(path, body, method)
@@ -168,3 +159,10 @@ class Starling:
         objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
         stale = answer["stale"] or time.monotonic() >= self._backlog.fresh_until(answer["snapshot"])
         return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)))
+
+
+def only_valid(results: list[WriteResult]) -> WriteResult:
+    [result] = results
+    if result["outcome"] == "invalid":
+        raise StarlingError(result["error"])
+    return result

@@ -6,11 +6,12 @@ from dataclasses import dataclass, field
 from typing import Container, Iterable
 
 from .backlog import Backlog
+from .calls import Call
 from .delivery import Delivery
 from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
 from .nodes import Nodes
-from .order import object_of, requests
+from .order import object_of, requests, with_release_key
 
 LIVE_PATH = "/v1/write"
 # A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.
@@ -18,19 +19,21 @@ NO_ROOM_MS = 1000
 
 
 @dataclass(slots=True)
-class Call:
+class Batch:
+    """One call's writes."""
+    call: Call
     path: str
     open_writes: int
-    ended: asyncio.Future[None] = field(default_factory=asyncio.Future)
+    entries: "list[Entry]" = field(default_factory=list)
 
-    @property
-    def has_raised(self) -> bool:
-        return self.ended.done() and not self.ended.cancelled() and self.ended.exception() is not None
+    def results(self) -> list[WriteResult]:
+        return [entry.result or {"id": entry.write.get("id"), "outcome": "refused",
+                                 "error": "an earlier write to this object failed"} for entry in self.entries]
 
 
 @dataclass(slots=True)
 class Entry:
-    call: Call
+    batch: Batch
     write: Write
     id: str
     is_taken: bool = False
@@ -66,36 +69,10 @@ class Turns:
         # The objects whose reports find no room. The writes behind those would find none either.
         self._without_room: set[str] = set()
         self._senders: set[asyncio.Task[None]] = set()
-        # By number, the calls that have started in this turn of the loop.
-        self._starting: dict[int, list[Entry]] = {}
 
-    async def write(self, number: int, writes: list[Write], live: bool) -> list[WriteResult]:
-        """Calls that start together go by their numbers, since `as_completed` starts them in any order."""
-        if not writes:
-            return []
-        call, now = Call(LIVE_PATH if live else f"{LIVE_PATH}?live=false", len(writes)), time.monotonic()
-        entries = [Entry(call, write, object_of(write)) for write in writes]
-        for entry in entries:
-            self._count(entry, now)
-        if not self._starting:
-            asyncio.get_running_loop().call_soon(self._queue_starting)
-        self._starting[number] = entries
-        await call.ended
-        return [entry.result or {"id": entry.write.get("id"), "outcome": "refused",
-                                 "error": "an earlier write to this object failed"} for entry in entries]
-
-    def _queue_starting(self) -> None:
-        starting, self._starting, now = self._starting, {}, time.monotonic()
-        for _, entries in sorted(starting.items()):
-            try:
-                self._queue(entries, now)
-            except Exception as failure:
-                for entry in entries:
-                    self._uncount(entry)
-                if not (ended := entries[0].call.ended).done():
-                    ended.set_exception(failure)
-
-    def _queue(self, entries: list[Entry], now: float) -> None:
+    def queue(self, call: Call) -> None:
+        batch = Batch(call, LIVE_PATH if call.live else f"{LIVE_PATH}?live=false", len(call.writes))
+        entries = [Entry(batch, with_release_key(write), object_of(write)) for write in call.writes]
         free = []
         for entry in entries:
             if entry.id in self._last:
@@ -106,14 +83,25 @@ class Turns:
             if before := self._last.get(entry.id):
                 before.next = entry
             self._last[entry.id] = entry
-            self._count(entry, now)
+            self._count(entry, call.made_at)
+        batch.entries = entries
+        call.ended.add_done_callback(lambda _: self._on_ended(batch))
+        if not entries:
+            call.ended.set_result([])
         self._start(free)
+
+    def _on_ended(self, batch: Batch) -> None:
+        """A write that its caller has withdrawn counts for nothing."""
+        entries, batch.entries = batch.entries, []
+        if batch.call.ended.cancelled():
+            for entry in entries:
+                self._uncount(entry)
 
     def _start(self, entries: list[Entry]) -> None:
         for entry in entries:
             entry.is_taken = True
-        for path in {entry.call.path for entry in entries}:
-            sender = asyncio.create_task(self._send_all([entry for entry in entries if entry.call.path == path]))
+        for path in {entry.batch.path for entry in entries}:
+            sender = asyncio.create_task(self._send_all([entry for entry in entries if entry.batch.path == path]))
             self._senders.add(sender)
             sender.add_done_callback(self._senders.discard)
 
@@ -127,9 +115,9 @@ class Turns:
                 if entry.id in failed and not failed[entry.id].later_may_fit:
                     entry.is_skipped_for_room = True
                     self._count(entry, time.monotonic())
-            if due := [entry for entry in request if entry.id not in failed and not entry.call.ended.done()]:
+            if due := [entry for entry in request if entry.id not in failed and not entry.batch.call.is_over()]:
                 await self._send(due, request, later, failed)
-                failed |= {entry.id: entry for entry in due if entry.is_unsettled and not entry.call.ended.done()}
+                failed |= {entry.id: entry for entry in due if entry.is_unsettled and not entry.batch.call.is_over()}
             self._start([follower for entry in request for follower in self._finish(entry)])
 
     async def _send(self, due: list[Entry], request: list[Entry], later: Iterable[list[Entry]],
@@ -142,16 +130,19 @@ class Turns:
         def before_retry() -> None:
             take_results()
             self._free_others(request, later, failed)
+            if all(call.is_over() for call in calls):
+                delivery.abandon()
 
-        calls = {entry.call.ended for entry in due}
-        delivery = Delivery(self._nodes, due[0].call.path, [entry.write for entry in due], before_retry)
-        asyncio.gather(*calls, return_exceptions=True).add_done_callback(lambda _: delivery.abandon())
+        calls = {entry.batch.call for entry in due}
+        delivery = Delivery(self._nodes, due[0].batch.path, [entry.write for entry in due], before_retry)
+        ends = asyncio.gather(*(call.ended for call in calls), return_exceptions=True)
+        ends.add_done_callback(lambda _: delivery.abandon())
         failure = await delivery.end()
         if failure is None:
             take_results()
-        for ended in calls:
-            if failure and not ended.done():
-                ended.set_exception(failure)
+        for call in calls:
+            if failure and not call.is_over():
+                call.ended.set_exception(failure)
 
     def _free_others(self, request: list[Entry], later: Iterable[list[Entry]], failed: Container[str]) -> None:
         """Takes the objects that need not wait for a retry out of these requests, and lets them go on."""
@@ -175,7 +166,8 @@ class Turns:
             entry = entry.next
 
     def _count(self, entry: Entry, now: float) -> None:
-        counts = entry.call.path == LIVE_PATH and entry.id not in self._without_room and not entry.finds_no_room
+        counts = entry.batch.path == LIVE_PATH and entry.id not in self._without_room and not entry.finds_no_room
+        counts = counts and not entry.batch.call.ended.cancelled()
         if counts and entry.tried_at is None:
             entry.tried_at = now
             self._backlog.add(now)
@@ -192,21 +184,24 @@ class Turns:
         if entry.id in self._without_room:
             self._set_room(entry, True)
         snapshot = entry.result.get("snapshot", 0) if entry.result else 0
-        is_given_up = entry.is_unsettled if entry.result else not entry.call.has_raised
+        call = entry.batch.call
+        is_over = call.is_over()
+        is_given_up = entry.is_unsettled if entry.result else not is_over
         if snapshot and not is_given_up:
             self._losses.on_settled(entry.write, snapshot)
-        if entry.tried_at is not None and is_given_up:
+        if entry.tried_at is not None and is_given_up and not call.ended.cancelled():
             self._losses.add(entry.write, entry.tried_at)
         elif entry.tried_at is not None:
             self._backlog.remove(entry.tried_at, snapshot)
-        entry.call.open_writes -= 1
-        if entry.call.open_writes == 0 and not entry.call.ended.done():
-            entry.call.ended.set_result(None)
+        entry.tried_at = None
+        entry.batch.open_writes -= 1
+        if entry.batch.open_writes == 0 and not is_over:
+            call.ended.set_result(entry.batch.results())
         if entry.next is None:
             del self._last[entry.id]
             return []
-        due, path = [], entry.next.call.path
-        while entry.next and not entry.next.is_taken and entry.next.call.path == path:
+        due, path = [], entry.next.batch.path
+        while entry.next and not entry.next.is_taken and entry.next.batch.path == path:
             entry = entry.next
             due.append(entry)
         return due
