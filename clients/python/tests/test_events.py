@@ -6,7 +6,7 @@ from unittest import mock
 
 import aiohttp
 from aiohttp import test_utils, web
-from starling_client import Starling, StarlingError
+from starling_client import Starling
 
 
 class EventsTest(unittest.IsolatedAsyncioTestCase):
@@ -31,29 +31,6 @@ class EventsTest(unittest.IsolatedAsyncioTestCase):
         await reader.aclose()
         self.assertRegex(asked[2], r"^since-\d+$")
         self.assertLessEqual(int(asked[2].removeprefix("since-")), 900_000 - 110)
-
-    async def test_a_reader_from_now_goes_past_a_node_that_cannot_begin_at_a_time(self):
-        self.assertRegex((await self.first_event_after(refusals=2))["cursor"], r"^after since-\d+$")
-
-    async def test_it_names_the_cause_if_no_node_can(self):
-        with self.assertRaisesRegex(StarlingError, "Upgrade"):
-            await self.first_event_after(refusals=1000)
-
-    async def first_event_after(self, refusals):
-        async def events(request):
-            nonlocal refusals
-            if (after := request.query["after"]) == "now":
-                return web.Response(headers={"Starling-Now": "900000"})
-            if (refusals := refusals - 1) >= 0:
-                return web.Response(status=400, text=f"'{after}' is no cursor")
-            return web.Response(text=f'{{"cursor":"after {after}","event":"enter"}}\n')
-
-        app = web.Application()
-        app.add_routes([web.get("/v1/events", events)])
-        server = await self.enterAsyncContext(test_utils.TestServer(app))
-        starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=60))
-        async with contextlib.aclosing(aiter(starling.events("tolls", "now"))) as reader:
-            return await anext(reader)
 
     async def test_a_cancellation_that_meets_arriving_data_ends_the_reader(self):
         async def events(request):

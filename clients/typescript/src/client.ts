@@ -138,12 +138,7 @@ export class Starling {
     const found = spaces.find((space) => space.name === name);
     // A put of an absent space may be on its way.
     if (!found && !seen) return;
-    try {
-      await this.#fetch(pathOf(name, { seen, made: found?.made }), undefined, 'DELETE');
-    } catch (refusal) {
-      if (!String(refusal).includes("parameter 'made' is unknown")) throw refusal; // So says a node of 0.6.0.
-      await this.#fetch(pathOf(name, {}), undefined, 'DELETE');
-    }
+    await this.#fetch(pathOf(name, { seen, made: found?.made }), undefined, 'DELETE');
   }
 
   async #spaces(): Promise<SpaceList> {

@@ -12,7 +12,7 @@ export interface Ticket {
 export class Window {
   readonly #waiting = new Set<{ writes: number; start(open: number): void }>();
   #open = 0;
-  /** An older node grants nothing, and refuses what it cannot take. */
+  /** Until a node has granted any, nothing is held back. */
   #earned?: number;
 
   async inRoom<Reply>(writes: number, send: (ticket: Ticket) => Promise<Reply>): Promise<Reply> {

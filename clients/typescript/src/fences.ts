@@ -10,8 +10,6 @@ const CHARS_IN_A_REQUEST = 256 << 10;
 const MOST_REPEATS = 40;
 /** The pace of the cluster's time while it catches up with the voters' clocks. */
 const FASTEST_CLOCK = 1.05;
-/** A balancer may lead to the same node several times. */
-const MOST_OLD_NODES = 8;
 
 export interface Fence {
   op: 'put';
@@ -105,8 +103,6 @@ export class Events implements AsyncIterable<FenceEvent> {
   readonly #nodes: Nodes;
   readonly #openedMs = performance.now();
   #isClosed = false;
-  #since = '';
-  #oldNodes = 0;
 
   /** @param cursor the place after the last event that was given. It also moves while there are none */
   constructor(
@@ -144,18 +140,11 @@ export class Events implements AsyncIterable<FenceEvent> {
     try {
       for await (const { status, headers, text } of visit.stream(`/v1/events?${query}`, route.headers, patienceMs)) {
         const message = `${visit.address}: ${status} ${text.slice(0, 1000).trim()}`;
-        if (status === 400 && after && after === this.#since) {
-          if (++this.#oldNodes <= MOST_OLD_NODES) throw new Unanswered(message);
-          throw new StarlingError(
-            'Nodes of 0.6.0 cannot begin events at the time of the call. Upgrade all nodes before the clients',
-          );
-        }
         if (this.#nodes.isFinal(visit.address, status, headers)) throw new StarlingError(message);
         const nowMs = Number(headers['starling-now']);
         if (nowMs > 0) {
           // To a node, 'now' is when the request arrives. So ask again, from the time of the call.
           this.cursor = `since-${nowMs - Math.ceil(FASTEST_CLOCK * (performance.now() - this.#openedMs))}`;
-          this.#since = this.cursor;
           return;
         }
         rest += text;

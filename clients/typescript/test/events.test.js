@@ -30,28 +30,3 @@ test('now stays the time of the call in a failover', async (context) => {
 
   assert.ok(Number(/after=since-(\d+)$/.exec(asked[2])?.[1]) <= 900_000 - 100, asked[2]);
 });
-
-async function firstEventAfter(context, refusals) {
-  const server = createServer((request, reply) => {
-    reply.setHeader('Starling-Cluster', 'c1');
-    const after = new URL(request.url, 'http://node').searchParams.get('after');
-    if (after === 'now') reply.setHeader('Starling-Now', 900_000);
-    else if (after && refusals-- > 0) return reply.writeHead(400).end(`'${after}' is no cursor`);
-    reply.end(`{"cursor":"after ${after}","event":"enter"}\n`);
-  }).listen(0, '127.0.0.1');
-  await once(server, 'listening');
-  const starling = new Starling([`http://127.0.0.1:${server.address().port}`], { patienceMs: 60_000 });
-  context.after(() => {
-    starling.close();
-    server.close();
-  });
-  for await (const event of starling.events('tolls', 'now')) return event;
-}
-
-test('a reader from now goes past a node that cannot begin at a time', async (context) => {
-  assert.match((await firstEventAfter(context, 2)).cursor, /^after since-\d+$/);
-});
-
-test('it names the cause if no node can', async (context) => {
-  await assert.rejects(firstEventAfter(context, Infinity), /Upgrade/);
-});

@@ -1,20 +1,16 @@
-// Deleting a space at mock nodes below level 6.
+// Deleting a space at a mock node.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { createServer } from 'node:http';
 import { test } from 'node:test';
 import { Starling } from 'starling-client';
 
-async function deletions(t, { knowsMade }) {
+test('a delete names the space that it has seen', async (t) => {
   const applied = [];
   const server = createServer((request, reply) => {
-    let [status, body] = [200, { spaces: [{ name: 'fleet', made: 7 }] }];
-    if (request.url.includes('made=') && !knowsMade) {
-      [status, body] = [400, { error: "the URL parameter 'made' is unknown; this path takes none" }];
-    } else if (request.method === 'DELETE') {
-      applied.push(request.url);
-    }
-    reply.writeHead(status, { 'Starling-Cluster': 'ours' }).end(JSON.stringify(body));
+    if (request.method === 'DELETE') applied.push(request.url);
+    const body = { spaces: [{ name: 'fleet', made: 7 }], version: 9 };
+    reply.writeHead(200, { 'Starling-Cluster': 'ours' }).end(JSON.stringify(body));
   }).listen(0, '127.0.0.1');
   await once(server, 'listening');
   const starling = new Starling([`http://127.0.0.1:${server.address().port}`]);
@@ -23,13 +19,5 @@ async function deletions(t, { knowsMade }) {
     server.close();
   });
   await starling.deleteSpace('fleet');
-  return applied;
-}
-
-test('a delete names the space that it has seen', async (t) => {
-  assert.deepEqual(await deletions(t, { knowsMade: true }), ['/v1/spaces/fleet?made=7']);
-});
-
-test('a delete works at a node that cannot check that', async (t) => {
-  assert.deepEqual(await deletions(t, { knowsMade: false }), ['/v1/spaces/fleet']);
+  assert.deepEqual(applied, ['/v1/spaces/fleet?seen=9&made=7']);
 });

@@ -26,7 +26,7 @@ class Window:
     def __init__(self) -> None:
         self._waiting: collections.deque[tuple[int, asyncio.Future[int]]] = collections.deque()
         self._open = 0
-        self._earned: float | None = None  # An older node grants nothing, and refuses what it cannot take.
+        self._earned: float | None = None  # Until a node has granted any, nothing is held back.
 
     @contextlib.asynccontextmanager
     async def room(self, writes: int) -> AsyncIterator[Ticket]:

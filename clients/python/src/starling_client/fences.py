@@ -19,8 +19,6 @@ BYTES_IN_A_REQUEST = 256 << 10
 MOST_REPEATS = 40
 # The pace of the cluster's time while it catches up with the voters' clocks.
 FASTEST_CLOCK = 1.05
-# A balancer may lead to the same node several times.
-MOST_OLD_NODES = 8
 
 
 class FenceOp(TypedDict, total=False):
@@ -112,8 +110,6 @@ class Events:
         self._nodes = nodes
         self._channel = channel
         self._opened = time.monotonic()
-        self._since = ""
-        self._old_nodes = 0
 
     async def __aiter__(self) -> AsyncGenerator[Event, None]:
         pause = PAUSE_SECONDS
@@ -150,7 +146,7 @@ class Events:
                     if now_ms := int(reply.headers.get("Starling-Now", 0)):
                         # To a node, "now" is when the request arrives. So ask again, from the time of the call.
                         passed_ms = 1000 * FASTEST_CLOCK * (time.monotonic() - self._opened)
-                        self.cursor = self._since = f"since-{now_ms - math.ceil(passed_ms)}"
+                        self.cursor = f"since-{now_ms - math.ceil(passed_ms)}"
                         return
                     rest = b""
                     while part := await self._next_part(reply):
@@ -162,12 +158,7 @@ class Events:
                             break
                         self._nodes.on_served()
                         yield json.loads(b"[" + whole.replace(b"\n", b",") + b"]")
-            if reply.status == 400 and self._since and self.cursor == self._since:
-                self._old_nodes += 1
-                if self._old_nodes > MOST_OLD_NODES:
-                    raise StarlingError("Nodes of 0.6.0 cannot begin events at the time of the call. "
-                                        "Upgrade all nodes before the clients")
-            elif self._nodes.is_final(visit.address, reply.status, reply.headers):
+            if self._nodes.is_final(visit.address, reply.status, reply.headers):
                 raise StarlingError(f"{visit.address}: {reply.status} {rest.decode(errors='replace').strip()}")
         except (aiohttp.ClientError, OSError):
             pass

@@ -39,9 +39,6 @@ public final class EventStream implements AutoCloseable {
     private static final int MOST_DOUBLINGS = 3;
     private static final String SINCE = "since-";
 
-    /** A balancer may lead to the same node several times. */
-    private static final int MOST_OLD_NODES = 8;
-
     /** The pace of the cluster's time while it catches up with the voters' clocks. */
     private static final double FASTEST_CLOCK = 1.05;
 
@@ -49,13 +46,11 @@ public final class EventStream implements AutoCloseable {
     private final Calls calls;
     private final String channel;
     private final long openedNanos;
-    private final boolean isFromNow;
     private final Set<Gateway> tried = new HashSet<>();
     private volatile Attempt attempt;
     private volatile boolean closed;
     private String cursor;
     private int failures;
-    private int oldNodes;
     private @Nullable StarlingException failure;
 
     EventStream(Loop loop, Calls calls, String channel, String after) {
@@ -63,7 +58,6 @@ public final class EventStream implements AutoCloseable {
         this.calls = calls;
         this.channel = channel;
         cursor = after;
-        isFromNow = after.equals(NOW);
         openedNanos = loop.now();
         attempt = new Attempt();
     }
@@ -97,11 +91,6 @@ public final class EventStream implements AutoCloseable {
             } else if (news instanceof StarlingException lasting) {
                 failure = lasting;
                 throw lasting;
-            } else if (news instanceof OldNode && ++oldNodes > MOST_OLD_NODES) {
-                failure = new StarlingException(
-                        Status.Code.FAILED_PRECONDITION,
-                        "Nodes of 0.6.0 cannot begin events at the time of the call. Upgrade all nodes before the clients");
-                throw failure;
             } else if (!closed && (news != null || attempt.stillNanos >= patienceNanos)) {
                 attempt.cancel();
                 TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
@@ -125,9 +114,6 @@ public final class EventStream implements AutoCloseable {
 
     /** The cluster's time at the call, or a little earlier. To a gateway, "now" is only when the request arrives. */
     private record Since(long time) {}
-
-    /** The gateway took that time for a broken cursor. */
-    private record OldNode() {}
 
     /** One call to one gateway. */
     private final class Attempt extends ClientCall.Listener<EventsFrame> {
@@ -207,8 +193,6 @@ public final class EventStream implements AutoCloseable {
         public void onClose(Status status, Metadata trailers) {
             if (status.isOk() || Calls.isWorthRetrying(status)) {
                 news.add(status);
-            } else if (after.startsWith(SINCE) && isFromNow && status.getCode() == Status.Code.INVALID_ARGUMENT) {
-                news.add(new OldNode());
             } else {
                 news.add(new Failure(address, status).asException());
             }

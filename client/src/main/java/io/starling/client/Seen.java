@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 final class Seen {
     private Seen() {}
 
-    /** A token that may write will do. It gives 0 if the cluster cannot check one yet. */
+    /** A token that may write will do. */
     static CompletableFuture<Long> read(Calls calls) {
         return calls.call(
                 StarlingGrpc.getVouchMethod(),
                 VouchRequest.getDefaultInstance(),
-                replies -> replies.get(0).getTakesSeen() ? replies.get(0).getSnapshot() : 0);
+                replies -> replies.get(0).getSnapshot());
     }
 }

@@ -45,39 +45,6 @@ class EventStreamTest extends TwoGateways {
     }
 
     @Test
-    void aReaderFromNowGoesPastANodeThatCannotBeginAtATime() throws Exception {
-        assertThat(firstFrameAfterRefusals(2).getCursor()).isEqualTo("after since-5000");
-    }
-
-    @Test
-    void itNamesTheCauseIfNoNodeCan() {
-        assertThatThrownBy(() -> firstFrameAfterRefusals(Integer.MAX_VALUE)).hasMessageContaining("Upgrade");
-    }
-
-    private EventsFrame firstFrameAfterRefusals(int refusals) throws InterruptedException {
-        var left = new AtomicInteger(refusals);
-        both.forEach(gateway -> gateway.onEvents = (request, frames) -> {
-            var frame = EventsFrame.newBuilder().setCursor("after " + request.getAfter());
-            if (request.getAfter().equals(EventStream.NOW)) {
-                frames.onNext(frame.setTime(5000).build());
-            } else if (left.getAndDecrement() > 0) {
-                frames.onError(Status.INVALID_ARGUMENT
-                        .withDescription("'since-5000' is no cursor")
-                        .asException());
-            } else {
-                frames.onNext(frame.build());
-            }
-        });
-        try (EventStream events = connect(options(first, second)).fences().events("tolls", EventStream.NOW)) {
-            EventsFrame frame;
-            while ((frame = events.next(Duration.ZERO)) == null) {
-                time.settle();
-            }
-            return frame;
-        }
-    }
-
-    @Test
     void aReaderThatOnlyPollsLeavesASilentGateway() throws Exception {
         List<String> asked = new CopyOnWriteArrayList<>();
         both.forEach(gateway -> gateway.onEvents = (request, frames) -> asked.add(gateway.address));

@@ -48,9 +48,6 @@ public final class Frame {
                 case WatchFrame.RECEIPTS_FIELD_NUMBER ->
                     receipts.add(Receipt.parser().parseFrom(bytes, start, fields.end() - start));
                 case WatchFrame.PACKED_FIELD_NUMBER -> results.open(bytes, start, fields.end());
-                case WatchFrame.RESULTS_FIELD_NUMBER ->
-                    throw new InvalidProtocolBufferException(
-                            "The node is older than this client. Upgrade the cluster first.");
                 case WatchFrame.PROGRESS_FIELD_NUMBER ->
                     progress = Progress.parser().parseFrom(bytes, start, fields.end() - start);
                 case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = fields.value();

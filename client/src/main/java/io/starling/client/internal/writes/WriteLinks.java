@@ -341,7 +341,7 @@ final class WriteLinks {
         final Map<Long, Request> unanswered = new LinkedHashMap<>();
         private final Window window = new Window(LEAST_WINDOW);
 
-        /** It stays 0 for a node that is too old to grant any, and that refuses what it cannot take. */
+        /** It is 0 until the gateway has granted any. */
         private long creditNanos;
 
         private long leastRoundTripNanos = Long.MAX_VALUE;
