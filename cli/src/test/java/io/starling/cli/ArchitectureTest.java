@@ -42,6 +42,25 @@ class ArchitectureTest {
         slices().matching(CLIENT + ".internal.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
+    @Test
+    void soDoTheClientsFiles() {
+        slices().assignedFrom(new ClientFiles()).should().beFreeOfCycles().check(CLASSES);
+    }
+
+    private static final class ClientFiles implements SliceAssignment {
+        @Override
+        public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getName().startsWith(CLIENT + ".")
+                    ? SliceIdentifier.of(type.getName().replaceFirst("\\$.*", ""))
+                    : SliceIdentifier.ignore();
+        }
+
+        @Override
+        public String getDescription() {
+            return "the client's files";
+        }
+    }
+
     /** The client counts as one, since its public package has both the entry point and the types that it returns. */
     private static final class Packages implements SliceAssignment {
         @Override

@@ -1,6 +1,8 @@
 package io.starling.client;
 
 import io.starling.client.internal.transport.Addresses;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.NettyLoop;
 import io.starling.client.internal.transport.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.function.Consumer;
 /** How a client connects. Each method changes these options and returns them. Leave them alone once connected. */
 public final class ClientOptions {
     final Settings settings = new Settings();
+    Loop.Factory loops = NettyLoop::new;
 
     private ClientOptions(List<String> servers) {
         require(!servers.isEmpty(), "Give at least one server, as HOST:PORT");

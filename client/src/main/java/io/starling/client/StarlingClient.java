@@ -46,6 +46,7 @@ import java.util.function.UnaryOperator;
  */
 public final class StarlingClient implements AutoCloseable {
     private final Settings settings;
+    private final Loop.Factory loopFactory;
     private final List<Loop> loops = new ArrayList<>();
     private final Loop callLoop;
     private final Directory directory;
@@ -55,8 +56,9 @@ public final class StarlingClient implements AutoCloseable {
     private final List<Watcher> watchers = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private StarlingClient(Settings settings) {
-        this.settings = settings;
+    private StarlingClient(ClientOptions options) {
+        settings = options.settings;
+        loopFactory = options.loops;
         callLoop = newLoop("calls");
         directory = new Directory(callLoop, settings);
         calls = new Calls(callLoop, directory, settings);
@@ -90,7 +92,7 @@ public final class StarlingClient implements AutoCloseable {
      * {@link ClientOptions#timeout}. While its code loads, it could tell nobody of a write that waits.
      */
     public static StarlingClient connect(ClientOptions options) {
-        return new StarlingClient(options.settings);
+        return new StarlingClient(options);
     }
 
     /**
@@ -262,7 +264,7 @@ public final class StarlingClient implements AutoCloseable {
     }
 
     private Loop newLoop(String name) {
-        var loop = settings.loops.make(name, settings);
+        var loop = loopFactory.make(name, settings);
         loops.add(loop);
         return loop;
     }

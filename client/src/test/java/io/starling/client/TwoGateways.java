@@ -28,7 +28,7 @@ abstract class TwoGateways {
     ClientOptions options(List<String> servers) {
         var options =
                 ClientOptions.servers(servers).timeout(Duration.ofHours(1)).executor(Runnable::run);
-        options.settings.loops = time;
+        options.loops = time;
         return options;
     }
 

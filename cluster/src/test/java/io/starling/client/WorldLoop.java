@@ -37,7 +37,7 @@ public final class WorldLoop extends Loop {
     /** The client lasts as long as the world. Nothing may wait for it, since the world has only one thread. */
     public static StarlingClient connect(
             ClientOptions options, World world, Function<String, ManagedChannel> channels) {
-        options.settings.loops = (name, settings) -> new WorldLoop(settings, world, channels);
+        options.loops = (name, settings) -> new WorldLoop(settings, world, channels);
         return StarlingClient.connect(options.executor(Runnable::run).maxPendingBytes(Integer.MAX_VALUE));
     }
 

@@ -6,7 +6,6 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.starling.api.CallHeaders;
 import io.starling.api.WriteHeaders;
-import io.starling.client.StarlingClient;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * thread. Tests replace it with one that has neither a thread nor sockets.
  */
 public abstract class Loop {
-    public static final System.Logger LOG = System.getLogger(StarlingClient.class.getName());
+    public static final System.Logger LOG = System.getLogger("io.starling.client.StarlingClient");
     public static final long MILLI = 1_000_000;
     public static final long TICK_NANOS = 10 * MILLI;
 

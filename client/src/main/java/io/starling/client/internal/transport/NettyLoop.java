@@ -57,7 +57,7 @@ public final class NettyLoop extends Loop {
         }
     }
 
-    NettyLoop(String name, Settings settings) {
+    public NettyLoop(String name, Settings settings) {
         super(settings);
         this.credentials = credentials(settings);
         ThreadFactory factory = body -> new ClientThread(body, "starling-client-" + name);

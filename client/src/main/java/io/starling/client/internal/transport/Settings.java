@@ -1,6 +1,5 @@
 package io.starling.client.internal.transport;
 
-import io.starling.client.ClientOptions;
 import io.starling.client.StreamProgress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,7 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a {@link ClientOptions}, which says what each means. */
+/** The values of a {@code ClientOptions}, which says what each means. */
 public final class Settings {
     private static final AtomicBoolean ANY_STARTED = new AtomicBoolean();
 
@@ -40,8 +39,6 @@ public final class Settings {
     public @Nullable Consumer<StreamProgress> progressListener;
 
     public @Nullable BooleanSupplier behind;
-
-    public Loop.Factory loops = NettyLoop::new;
 
     /** Whether this process has had a client, and so has loaded the code for connections. */
     public AtomicBoolean anyStarted = ANY_STARTED;

@@ -12,6 +12,50 @@ final class KeptQuery extends StandingQuery {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
+    /** The watcher, as its queries see it. Any thread may call. */
+    interface Keeper {
+        /** Held while results change, and by other threads while they read one. */
+        Object resultLock();
+
+        /** The oldest snapshot that is fresh now. Ask under the result lock. */
+        long floor();
+
+        boolean rejects(KeptQuery query, Query definition);
+
+        void replace(KeptQuery query, long version, byte[] request, boolean area);
+
+        void drop(KeptQuery query);
+    }
+
+    /**
+     * What a standing query shows, with all else that a change to it touches, so that one cache miss brings it all. It is
+     * written on the watcher's thread under its result lock, which other threads take to read.
+     */
+    static final class ShownResult extends Members {
+        final KeptQuery query;
+        final WatchListener listener;
+
+        /** The snapshot of the newest result. While nothing feeds the query, also what progress had said of it. */
+        long exactAt;
+
+        /** Whether what its stream says applies to the members as they are. */
+        boolean fed;
+
+        // Only for the watcher's thread.
+        boolean untold;
+        boolean toldStale;
+
+        /** Whether the listener, last told "stale", has had a result that was fresh when the call began. */
+        boolean sawFresh;
+
+        volatile boolean closed;
+
+        ShownResult(KeptQuery query, WatchListener listener) {
+            this.query = query;
+            this.listener = listener;
+        }
+    }
+
     final ShownResult shown;
 
     // Written on the watcher's thread under its result lock.
@@ -24,7 +68,7 @@ final class KeptQuery extends StandingQuery {
     boolean admitted;
     boolean listedAsFrozen;
     final Registration registration = new Registration();
-    final Watcher watcher;
+    private final Keeper watcher;
     final boolean moves;
     private final String name;
 
@@ -37,7 +81,7 @@ final class KeptQuery extends StandingQuery {
     boolean askedArea;
     boolean inInbox;
 
-    KeptQuery(Watcher watcher, String name, Query query, boolean moves, WatchListener listener) {
+    KeptQuery(Keeper watcher, String name, Query query, boolean moves, WatchListener listener) {
         this.watcher = watcher;
         this.name = name;
         this.moves = moves;
@@ -72,7 +116,7 @@ final class KeptQuery extends StandingQuery {
         long snapshot;
         boolean stale;
         Members copy;
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             version = shownVersion;
             snapshot = through();
             stale = isStale();
@@ -83,47 +127,47 @@ final class KeptQuery extends StandingQuery {
 
     @Override
     public int size() {
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             return shown.size();
         }
     }
 
     @Override
     public long version() {
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             return shownVersion;
         }
     }
 
     @Override
     public long exactThrough() {
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             return through();
         }
     }
 
     @Override
     public boolean isStale() {
-        synchronized (watcher.resultLock) {
-            return isStaleBelow(watcher.freshness.floor(watcher.loop.now()));
+        synchronized (watcher.resultLock()) {
+            return isStaleBelow(watcher.floor());
         }
     }
 
     @Override
     public int streamId() {
-        synchronized (watcher.resultLock) {
-            return shown.fed ? registration.stream().id : -1;
+        synchronized (watcher.resultLock()) {
+            return shown.fed ? registration.stream().id() : -1;
         }
     }
 
     long through() {
         return shown.fed
-                ? Math.max(shown.exactAt, registration.stream().coverage.through(registration.number))
+                ? Math.max(shown.exactAt, registration.stream().coverage().through(registration.number))
                 : shown.exactAt;
     }
 
     boolean isMarked() {
-        return shown.fed ? registration.stream().coverage.isMarked(registration.number) : marked;
+        return shown.fed ? registration.stream().coverage().isMarked(registration.number) : marked;
     }
 
     /** Takes the oldest snapshot that is fresh. */

@@ -5,6 +5,7 @@ import io.starling.api.ChangeList;
 import io.starling.api.Members;
 import io.starling.api.v1.Member;
 import io.starling.client.Changes;
+import io.starling.client.internal.watches.KeptQuery.ShownResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.starling.client.internal.watches;
 
 import io.starling.client.internal.gateways.Front;
 import io.starling.client.internal.transport.Link;
+import io.starling.client.internal.transport.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,18 +24,27 @@ final class Placement {
     /** Moves pause while a stream owes results to more queries than this, and a tenth of those that it has. */
     private static final int MOST_WAITING = 256;
 
+    /** The watcher, as its placement sees it. */
+    interface Owner extends Rejects.Owner {
+        Object resultLock();
+
+        List<String> wanted();
+    }
+
     final Rejects rejects;
 
-    private final Watcher watcher;
+    private final Loop loop;
+    private final Owner watcher;
     private final List<WatchStream> streams;
     private final Standings standings;
     private final Queue<KeptQuery> homeless = new ArrayDeque<>();
 
-    Placement(Watcher watcher, List<WatchStream> streams, Standings standings) {
+    Placement(Loop loop, Owner watcher, List<WatchStream> streams, Standings standings) {
+        this.loop = loop;
         this.watcher = watcher;
         this.streams = streams;
         this.standings = standings;
-        rejects = new Rejects(watcher, this::placeElsewhere);
+        rejects = new Rejects(loop, watcher, this::placeElsewhere);
     }
 
     void add(KeptQuery query) {
@@ -102,7 +112,7 @@ final class Placement {
     }
 
     private boolean placeElsewhere(KeptQuery query, Set<String> tried) {
-        List<WatchStream> targets = targets(watcher.wanted(), watcher.loop.now(), tried);
+        List<WatchStream> targets = targets(watcher.wanted(), loop.now(), tried);
         if (!targets.isEmpty()) {
             leastLoaded(targets).register(query);
         }
@@ -140,7 +150,7 @@ final class Placement {
     }
 
     private void move(WatchStream from, List<WatchStream> targets, int most) {
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             for (int left = Math.min(most, from.queries.size()); left > 0; left--) {
                 KeptQuery query = from.queries.get(from.queries.size() - 1);
                 from.release(query);

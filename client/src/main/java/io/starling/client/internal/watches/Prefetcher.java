@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import io.starling.client.internal.watches.KeptQuery.ShownResult;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

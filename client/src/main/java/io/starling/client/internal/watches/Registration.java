@@ -8,9 +8,22 @@ import org.jspecify.annotations.Nullable;
 final class Registration {
     static final int NO_NUMBER = -1;
 
+    /** A stream, as the queries on it see it. It knows each by its number. */
+    interface Feed {
+        int id();
+
+        Coverage coverage();
+
+        void onFed(int number);
+
+        void onFrozen(int number);
+
+        void onTold(int number, boolean stale);
+    }
+
     /** Null while it has none. */
     @Nullable
-    WatchStream stream;
+    Feed stream;
 
     /** Rises whenever it leaves a stream, so that a receipt from an earlier stay there is known for one. */
     int stay;
@@ -41,7 +54,7 @@ final class Registration {
     /** It is a whole result that is being staged, and not a change. */
     boolean stagedWhole;
 
-    WatchStream stream() {
+    Feed stream() {
         return Objects.requireNonNull(stream);
     }
 }

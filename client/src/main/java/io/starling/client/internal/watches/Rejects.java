@@ -29,6 +29,15 @@ final class Rejects {
     /** The cluster may count a lost stream's queries for this long. */
     private static final long LINGER_NANOS = 60_000 * Loop.MILLI;
 
+    /** The watcher, as the queries without room see it. */
+    interface Owner {
+        void fail(KeptQuery query, StarlingException error);
+
+        boolean mayUseBalancer();
+
+        void searchBeyond(Set<String> full);
+    }
+
     private record Round(Set<String> tried, String error, long startNanos) {}
 
     private record Waiting(KeptQuery query, long untilNanos) {}
@@ -36,7 +45,8 @@ final class Rejects {
     /** The {@link WatchStream#place places} that were full of late. */
     final Probation full;
 
-    private final Watcher watcher;
+    private final Loop loop;
+    private final Owner watcher;
     private final BiPredicate<KeptQuery, Set<String>> placer;
     private final Map<KeptQuery, Round> rounds = new HashMap<>();
     private final Queue<Waiting> waiting = new ArrayDeque<>();
@@ -44,15 +54,16 @@ final class Rejects {
     private long countedTwiceUntilNanos = Long.MIN_VALUE;
 
     /** The placer registers a query at a place other than these, and says whether there was one. */
-    Rejects(Watcher watcher, BiPredicate<KeptQuery, Set<String>> placer) {
+    Rejects(Loop loop, Owner watcher, BiPredicate<KeptQuery, Set<String>> placer) {
+        this.loop = loop;
         this.watcher = watcher;
         this.placer = placer;
-        full = new Probation(watcher.loop);
+        full = new Probation(loop);
     }
 
     /** The query is registered nowhere now. */
     void add(KeptQuery query, String place, String error) {
-        long now = watcher.loop.now();
+        long now = loop.now();
         full.impose(place);
         Round round = rounds.computeIfAbsent(query, first -> new Round(new HashSet<>(), error, now));
         round.tried.add(place);
@@ -62,7 +73,7 @@ final class Rejects {
     }
 
     void onStreamLost() {
-        countedTwiceUntilNanos = watcher.loop.now() + LINGER_NANOS;
+        countedTwiceUntilNanos = loop.now() + LINGER_NANOS;
     }
 
     /** What has ended one stream must not wait to end the next. */

@@ -3,8 +3,10 @@ package io.starling.client.internal.watches;
 import io.starling.api.ChangeList;
 import io.starling.api.Members;
 import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.watches.KeptQuery.ShownResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Decides what each of a watcher's queries shows, so that a result is always whole and its snapshot never goes back.
@@ -13,6 +15,7 @@ import java.util.List;
 final class Results {
     private final Loop loop;
     private final Freshness freshness;
+    private final Consumer<KeptQuery> onServed;
     private List<LazyChanges> untold = new ArrayList<>();
     private List<KeptQuery> toRecheck = new ArrayList<>();
 
@@ -24,7 +27,8 @@ final class Results {
 
     final Prefetcher prefetcher = new Prefetcher();
 
-    Results(Loop loop, Freshness freshness) {
+    Results(Loop loop, Freshness freshness, Consumer<KeptQuery> onServed) {
+        this.onServed = onServed;
         this.loop = loop;
         this.freshness = freshness;
     }
@@ -46,7 +50,7 @@ final class Results {
         }
         registration.based = true;
         freeze(query);
-        Coverage coverage = registration.stream().coverage;
+        Coverage coverage = registration.stream().coverage();
         if (frame.more[index]) {
             coverage.stop(registration.number);
         } else {
@@ -72,7 +76,7 @@ final class Results {
         if (staged == null) {
             return true;
         }
-        Coverage coverage = registration.stream().coverage;
+        Coverage coverage = registration.stream().coverage();
         long through = Math.max(registration.stagedAt, coverage.through(registration.number));
         if (registration.stagedAt == 0 || through < query.shown.exactAt) {
             query.marked |= coverage.isMarked(registration.number);
@@ -92,7 +96,7 @@ final class Results {
             query.shown.exactAt = query.through();
             query.marked = query.isMarked();
             query.shown.fed = false;
-            query.registration.stream().onFrozen(query);
+            query.registration.stream().onFrozen(query.registration.number);
             if (!query.listedAsFrozen) {
                 query.listedAsFrozen = true;
                 frozen.add(query);
@@ -173,7 +177,9 @@ final class Results {
         boolean first = query.shownVersion != registration.acceptedVersion;
         query.shownVersion = registration.acceptedVersion;
         query.shown.fed = true;
-        registration.stream().onFed(query);
+        onServed.accept(query);
+        registration.stream().onFed(registration.number);
+        registration.stream().onTold(registration.number, query.shown.toldStale);
         recheck(query);
         return first;
     }
@@ -206,7 +212,7 @@ final class Results {
         if (turned && query.shownVersion > 0 && !query.shown.closed) {
             query.shown.toldStale = stale;
             if (query.shown.fed) {
-                query.registration.stream().onTold(query);
+                query.registration.stream().onTold(query.registration.number, stale);
             }
             Loop.guarded(() -> query.shown.listener.onStale(query, stale));
         }

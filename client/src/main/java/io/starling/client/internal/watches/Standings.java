@@ -8,6 +8,7 @@ import io.starling.client.internal.transport.Link;
 import io.starling.client.internal.transport.Loop;
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 
 /** Compares a watcher's streams with each other, and gives up one that the others have left behind. */
@@ -34,7 +35,7 @@ final class Standings {
 
     final Probation probation;
 
-    private final Watcher watcher;
+    private final BiConsumer<WatchStream, List<KeptQuery>> evacuate;
     private final Loop loop;
     private final List<WatchStream> streams;
     private final Front snapshots;
@@ -48,9 +49,10 @@ final class Standings {
     /** The last word of the gateway that was lost last. */
     private long lostNanos = Pings.NEVER;
 
-    Standings(Watcher watcher, List<WatchStream> streams) {
-        this.watcher = watcher;
-        this.loop = watcher.loop;
+    /** @param evacuate takes these queries off their stream, to be placed anew */
+    Standings(Loop loop, List<WatchStream> streams, BiConsumer<WatchStream, List<KeptQuery>> evacuate) {
+        this.evacuate = evacuate;
+        this.loop = loop;
         this.streams = streams;
         probation = new Probation(loop);
         snapshots = new Front(loop);
@@ -88,7 +90,7 @@ final class Standings {
                 // It lags behind a large result, which would take as long anywhere else.
                 List<KeptQuery> light = stream.lightQueries();
                 if (mayFlee(light.size(), queries)) {
-                    watcher.evacuate(stream, light);
+                    evacuate.accept(stream, light);
                 }
             } else if (hasFallenSilent(stream, now) || (leftBehind && mayFlee(stream.queries.size(), queries))) {
                 Loop.LOG.log(

@@ -11,6 +11,8 @@ import java.util.Arrays;
 
 /** The next {@link WatchRequest} of a stream. Encoded requests, one after another, are one with all their operations. */
 final class WatchOps {
+    static final int REQUEST_BYTES = 256 << 10;
+
     /** Two tags and two lengths, and the field {@code since}. */
     private static final int MOST_EXTRA_BYTES = 32;
 
@@ -45,7 +47,7 @@ final class WatchOps {
     Slices take() {
         Slices request = Slices.of(Arrays.copyOf(bytes, size));
         size = 0;
-        if (bytes.length > 2 * WatchStream.REQUEST_BYTES) {
+        if (bytes.length > 2 * REQUEST_BYTES) {
             bytes = new byte[0];
         }
         return request;

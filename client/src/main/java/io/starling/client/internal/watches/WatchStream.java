@@ -6,12 +6,14 @@ import io.starling.api.v1.Receipt;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WatchOp;
 import io.starling.client.StandingQuery;
+import io.starling.client.StarlingException;
 import io.starling.client.StreamProgress;
 import io.starling.client.internal.gateways.Backoff;
 import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Link;
 import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.watches.KeptQuery.ShownResult;
 import java.io.IOException;
 import java.util.AbstractList;
 import java.util.ArrayDeque;
@@ -26,9 +28,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The watch protocol with one gateway: sends watches and pings, and reads frames where they lie. */
-final class WatchStream extends Link {
-    static final int REQUEST_BYTES = 256 << 10;
-
+final class WatchStream extends Link implements Registration.Feed {
     /** Frames come every 100 ms at most. */
     private static final long QUIET_NANOS = 300 * Loop.MILLI;
 
@@ -40,7 +40,24 @@ final class WatchStream extends Link {
     /** One watch, as it was sent. */
     record Sent(KeptQuery query, int stay, long version, boolean idsOnly, boolean based) {}
 
-    final int id;
+    /** The watcher, as its streams see it. */
+    interface Owner {
+        Object resultLock();
+
+        Sent addWatch(KeptQuery query, WatchOps target);
+
+        void fail(KeptQuery query, StarlingException error);
+
+        void onNoRoom(WatchStream stream, KeptQuery query, String error);
+
+        void onEnd(WatchStream stream, Status status);
+
+        boolean isMonitored();
+
+        void report(StreamProgress progress);
+    }
+
+    private final int id;
 
     /** Names its gateway's room for queries. That is the address, but for a further stream through a balancer. */
     final String place;
@@ -60,7 +77,8 @@ final class WatchStream extends Link {
     /** How many queries leave it in one tick, or 0 while it is not being left. */
     int leavingPerTick;
 
-    private final Watcher watcher;
+    private final Owner watcher;
+    private final Freshness freshness;
     private final Results results;
     private final Queue<KeptQuery> unsent = new ArrayDeque<>();
     private final Queue<Sent> withoutReceipt = new ArrayDeque<>();
@@ -81,9 +99,10 @@ final class WatchStream extends Link {
     private int unreportedResults;
     private boolean reportedStale = true;
 
-    WatchStream(Watcher watcher, Results results, int id, String gateway, String place) {
-        super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
+    WatchStream(Loop loop, Owner watcher, Freshness freshness, Results results, int id, String gateway, String place) {
+        super(loop, gateway, StarlingGrpc.getWatchMethod());
         this.watcher = watcher;
+        this.freshness = freshness;
         this.results = results;
         this.id = id;
         this.place = place;
@@ -149,21 +168,32 @@ final class WatchStream extends Link {
         registration.sentVersion = 0;
     }
 
-    void onFed(KeptQuery query) {
-        watcher.onServed(query);
+    @Override
+    public int id() {
+        return id;
+    }
+
+    @Override
+    public Coverage coverage() {
+        return coverage;
+    }
+
+    @Override
+    public void onFed(int number) {
         feeding++;
-        fed.set(query.registration.number);
-        onTold(query);
+        fed.set(number);
     }
 
-    void onFrozen(KeptQuery query) {
+    @Override
+    public void onFrozen(int number) {
         feeding--;
-        fed.clear(query.registration.number);
-        toldStale.clear(query.registration.number);
+        fed.clear(number);
+        toldStale.clear(number);
     }
 
-    void onTold(KeptQuery query) {
-        toldStale.set(query.registration.number, query.shown.toldStale);
+    @Override
+    public void onTold(int number, boolean stale) {
+        toldStale.set(number, stale);
     }
 
     void ping() {
@@ -215,7 +245,7 @@ final class WatchStream extends Link {
     protected void onMessage(byte[] message, int length) throws IOException {
         firstHeardNanos = Math.min(firstHeardNanos, heardNanos());
         frame.open(message, length);
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             frame.receipts.forEach(this::onReceipt);
             if (frame.progress != null) {
                 onPong(frame.progress);
@@ -223,18 +253,18 @@ final class WatchStream extends Link {
         }
         boolean mayBeFresh = !frame.stale
                 && !coverage.isAllMarked()
-                && Math.max(frame.snapshot, coverage.newest()) >= watcher.freshness.floor(loop.now());
+                && Math.max(frame.snapshot, coverage.newest()) >= freshness.floor(loop.now());
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
             @Nullable ShownResult[] group = results.prefetcher.fetch(frame, byNumber);
             unreportedResults += group.length;
             for (int next = 0; next < group.length; results.tell(mayBeFresh)) {
-                synchronized (watcher.resultLock) {
+                synchronized (watcher.resultLock()) {
                     next = apply(group, next, mayBeFresh);
                 }
             }
         }
-        synchronized (watcher.resultLock) {
+        synchronized (watcher.resultLock()) {
             if (frame.progress != null) {
                 onProgress(frame.progress);
             }
@@ -316,10 +346,10 @@ final class WatchStream extends Link {
     }
 
     private void onPong(Progress progress) {
-        watcher.freshness.onStaleBefore(progress.getStaleBefore());
+        freshness.onStaleBefore(progress.getStaleBefore());
         long pingedNanos = pings.onPong(progress.getPong(), loop.now());
         if (pingedNanos != Pings.NEVER) {
-            watcher.freshness.onPong(progress.getSnapshot(), pingedNanos);
+            freshness.onPong(progress.getSnapshot(), pingedNanos);
         }
     }
 
@@ -335,7 +365,7 @@ final class WatchStream extends Link {
 
     /** Finds the queries that may differ from what they were told, and returns whether there are any. */
     private boolean recheckTurned() {
-        BitSet turned = coverage.doubtful(watcher.freshness.floor(loop.now()));
+        BitSet turned = coverage.doubtful(freshness.floor(loop.now()));
         turned.and(fed);
         turned.xor(toldStale);
         turned.stream().forEach(number -> results.recheck(numbered(number)));
@@ -343,7 +373,7 @@ final class WatchStream extends Link {
     }
 
     private boolean isStale() {
-        return coverage.isAllMarked() || reached < watcher.freshness.floor(loop.now());
+        return coverage.isAllMarked() || reached < freshness.floor(loop.now());
     }
 
     private void report() {
@@ -415,7 +445,7 @@ final class WatchStream extends Link {
     }
 
     private void sendIfFull() {
-        if (outgoing.size() >= REQUEST_BYTES) {
+        if (outgoing.size() >= WatchOps.REQUEST_BYTES) {
             send(outgoing.take());
         }
     }

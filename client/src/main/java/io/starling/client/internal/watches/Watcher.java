@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a share of the standing queries on streams to good gateways. A gateway is given up only for one that does
  * better.
  */
-public final class Watcher {
+public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Owner {
     /** The streams take turns, so that together they prove freshness more often than each does. */
     private static final int TICKS_PER_PING = 5;
 
@@ -37,13 +37,13 @@ public final class Watcher {
     private static final int QUERIES_PER_EXTRA_STREAM = 50;
     private static final int MOST_STREAMS_THROUGH_A_BALANCER = 8;
 
-    final Loop loop;
+    private final Loop loop;
 
     /** Held while results change, and by other threads while they read one. Never held while a listener runs. */
-    final Object resultLock = new Object();
+    private final Object resultLock = new Object();
 
     /** Changed under that lock too. */
-    final Freshness freshness;
+    private final Freshness freshness;
 
     private final Directory directory;
     private final @Nullable Consumer<StreamProgress> progressListener;
@@ -74,9 +74,9 @@ public final class Watcher {
         this.directory = directory;
         this.progressListener = settings.progressListener;
         this.streamIds = streamIds;
-        this.results = new Results(loop, freshness);
-        this.standings = new Standings(this, streams);
-        this.placement = new Placement(this, streams, standings);
+        this.results = new Results(loop, freshness, this::onServed);
+        this.standings = new Standings(loop, streams, this::evacuate);
+        this.placement = new Placement(loop, this, streams, standings);
     }
 
     /** Any thread may call this, {@link #drop}, {@link #replace} and {@link #close}. */
@@ -98,8 +98,19 @@ public final class Watcher {
         return standing;
     }
 
+    @Override
+    public Object resultLock() {
+        return resultLock;
+    }
+
+    @Override
+    public long floor() {
+        return freshness.floor(loop.now());
+    }
+
     /** Fails a query whose new definition must not be sent. */
-    boolean rejects(KeptQuery standing, Query query) {
+    @Override
+    public boolean rejects(KeptQuery standing, Query query) {
         String fault = Inputs.isText(standing.name()) ? Inputs.faultOf(query) : Inputs.LONE_SURROGATE;
         if (fault != null) {
             loop.execute(() -> fail(standing, Failure.invalid(fault)));
@@ -107,7 +118,8 @@ public final class Watcher {
         return fault != null;
     }
 
-    void drop(KeptQuery query) {
+    @Override
+    public void drop(KeptQuery query) {
         synchronized (inbox) {
             query.shown.closed = true;
             if (byName.remove(query.name(), query)) {
@@ -116,7 +128,8 @@ public final class Watcher {
         }
     }
 
-    void replace(KeptQuery query, long version, byte[] request, boolean area) {
+    @Override
+    public void replace(KeptQuery query, long version, byte[] request, boolean area) {
         synchronized (inbox) {
             // In place if it fits, as after a move: a young array in an old query lengthens the collector's next pause.
             if (request.length == query.request.length) {
@@ -131,7 +144,8 @@ public final class Watcher {
     }
 
     /** Appends the query's newest definition. An area whose result is held goes on from that. */
-    WatchStream.Sent addWatch(KeptQuery query, WatchOps target) {
+    @Override
+    public WatchStream.Sent addWatch(KeptQuery query, WatchOps target) {
         synchronized (inbox) {
             boolean area = query.askedArea;
             boolean based = area && query.shownVersion == query.askedVersion;
@@ -164,34 +178,39 @@ public final class Watcher {
         loop.shutDown(() -> List.copyOf(streams).forEach(stream -> stream.end(Status.OK)));
     }
 
-    void fail(KeptQuery query, StarlingException error) {
+    @Override
+    public void fail(KeptQuery query, StarlingException error) {
         if (!query.shown.closed) {
             drop(query);
             Loop.guarded(() -> query.shown.listener.onError(query, error));
         }
     }
 
-    List<String> wanted() {
+    @Override
+    public List<String> wanted() {
         return directory.addresses();
     }
 
-    void onServed(KeptQuery query) {
+    private void onServed(KeptQuery query) {
         placement.rejects.forget(query);
     }
 
-    void onNoRoom(WatchStream stream, KeptQuery query, String error) {
+    @Override
+    public void onNoRoom(WatchStream stream, KeptQuery query, String error) {
         synchronized (resultLock) {
             stream.release(query);
         }
         placement.rejects.add(query, stream.place, error);
     }
 
-    boolean mayUseBalancer() {
+    @Override
+    public boolean mayUseBalancer() {
         return wanted().stream().anyMatch(directory::mayBeBalancer);
     }
 
     /** Connects once more through each balancer whose streams are all at these places, and ends those that are empty. */
-    void searchBeyond(Set<String> full) {
+    @Override
+    public void searchBeyond(Set<String> full) {
         for (String address : wanted()) {
             List<WatchStream> there = streams.stream()
                     .filter(stream -> stream.gateway.equals(address))
@@ -209,7 +228,7 @@ public final class Watcher {
     }
 
     /** Takes these off their stream, to be placed anew. */
-    void evacuate(WatchStream stream, List<KeptQuery> queries) {
+    private void evacuate(WatchStream stream, List<KeptQuery> queries) {
         synchronized (resultLock) {
             results.prefetcher.forEach(queries, query -> {
                 stream.release(query);
@@ -218,17 +237,20 @@ public final class Watcher {
         }
     }
 
-    boolean isMonitored() {
+    @Override
+    public boolean isMonitored() {
         return progressListener != null;
     }
 
-    void report(StreamProgress progress) {
+    @Override
+    public void report(StreamProgress progress) {
         if (progressListener != null) {
             Loop.guarded(() -> progressListener.accept(progress));
         }
     }
 
-    void onEnd(WatchStream stream, Status status) {
+    @Override
+    public void onEnd(WatchStream stream, Status status) {
         streams.remove(stream);
         backoff.failed(stream.gateway, loop.now(), 0);
         if (Failure.isLackOfRoom(status)) {
@@ -274,7 +296,7 @@ public final class Watcher {
             busy = !changed.isEmpty();
         }
         for (KeptQuery query : changed) {
-            WatchStream stream = query.registration.stream;
+            var stream = (WatchStream) query.registration.stream;
             if (query.shown.closed) {
                 placement.rejects.forget(query);
             }
@@ -338,7 +360,7 @@ public final class Watcher {
     }
 
     private void open(String gateway, String place) {
-        var stream = new WatchStream(this, results, streamIds.getAsInt(), gateway, place);
+        var stream = new WatchStream(loop, this, freshness, results, streamIds.getAsInt(), gateway, place);
         streams.add(stream);
         stream.start();
         stream.ping();

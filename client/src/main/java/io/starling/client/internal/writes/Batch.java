@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes of one attempt, which go to one gateway in one request. */
 public final class Batch {
+    /** The time at which a write was tried, if there is none. */
+    static final long NEVER = Long.MAX_VALUE;
+
     static final int MAX_BYTES = 1 << 20;
     private static final int MAX_WRITES = 4096;
 
@@ -60,7 +63,7 @@ public final class Batch {
     private int bytes;
     private long oldestNanos = Long.MAX_VALUE;
 
-    private long triedNanos = WriteLinks.NEVER;
+    private long triedNanos = NEVER;
 
     public Batch(int failures) {
         this.failures = failures;

@@ -109,7 +109,7 @@ final class DroppedWrites {
 
     /** No missing write was first tried before this. It is never if none is missing. */
     long triedNanos() {
-        return missing == 0 ? WriteLinks.NEVER : triedNanos;
+        return missing == 0 ? Batch.NEVER : triedNanos;
     }
 
     void add(Submission submission, int index, boolean wasSent, long firstTriedNanos, long nowNanos) {

@@ -1,6 +1,5 @@
 package io.starling.client.internal.writes;
 
-import io.starling.client.ClientOptions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * cost as much again. Once the table is half full, it is made anew from the batches that are still open.
  */
 public final class Holders {
-    /** Enough for a batch to each call that the largest {@link ClientOptions#maxPendingBytes} has room for. */
+    /** Enough for a batch to each call that the largest {@code ClientOptions.maxPendingBytes} has room for. */
     public static final int NUMBER_BITS = 23;
 
     /** The most writes that are claimed at once. */

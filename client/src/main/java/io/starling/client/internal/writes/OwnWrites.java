@@ -13,7 +13,7 @@ public final class OwnWrites {
     private static final long LATE_NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
 
     private final Loop loop;
-    private volatile long oldestNanos = WriteLinks.NEVER;
+    private volatile long oldestNanos = Batch.NEVER;
     private volatile long unsureUntilNanos = Long.MIN_VALUE;
 
     /** From each of these times on, results need that snapshot. Both rise. */

@@ -1,7 +1,6 @@
 package io.starling.client.internal.writes;
 
 import io.starling.api.rows.Sheet;
-import io.starling.client.WriteBuffer;
 import io.starling.client.WriteResults;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -21,7 +20,7 @@ public final class Submission {
     final Consumer<WriteResults> callback;
     final long submittedNanos;
 
-    /** As in {@link WriteBuffer}. */
+    /** As in {@code WriteBuffer}. */
     final BitSet garbled;
 
     private final int[] starts;

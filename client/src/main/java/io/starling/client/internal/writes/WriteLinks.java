@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * and grants the stream its credit.
  */
 final class WriteLinks {
-    static final long NEVER = Long.MAX_VALUE;
-
     private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
 
     /** A gateway that owes a reply and has been quiet for this long gets no more work. */
@@ -151,7 +149,7 @@ final class WriteLinks {
     private long usualNanos;
 
     private long droppedNanos;
-    private long holdingSinceNanos = NEVER;
+    private long holdingSinceNanos = Batch.NEVER;
 
     private long lastNumber;
     private int turn;
@@ -196,7 +194,7 @@ final class WriteLinks {
      * Gateways hear at once that writes wait, or no longer do, and else with each heartbeat.
      *
      * @param heldNanos how long writes have been held back of late
-     * @param triedNanos when the oldest without an outcome was first tried, or {@link #NEVER}
+     * @param triedNanos when the oldest without an outcome was first tried, or {@link #Batch.NEVER}
      * @param droppedNanos see {@link DroppedWrites#ageNanos}
      */
     void onMissing(long heldNanos, long triedNanos, long droppedNanos) {
@@ -229,7 +227,8 @@ final class WriteLinks {
     }
 
     private WriteRequest.Builder withMissing(WriteRequest.Builder request, long now) {
-        return request.setHoldingMs(holdingSinceNanos == NEVER ? 0 : (int) ((now - holdingSinceNanos) / Loop.MILLI) + 1)
+        return request.setHoldingMs(
+                        holdingSinceNanos == Batch.NEVER ? 0 : (int) ((now - holdingSinceNanos) / Loop.MILLI) + 1)
                 .setDroppedMs((int) (droppedNanos / Loop.MILLI));
     }
 
@@ -250,7 +249,7 @@ final class WriteLinks {
     }
 
     boolean isHolding() {
-        return holdingSinceNanos != NEVER || droppedNanos > 0;
+        return holdingSinceNanos != Batch.NEVER || droppedNanos > 0;
     }
 
     /** Returns false if no gateway can take the batch now. */
@@ -401,7 +400,9 @@ final class WriteLinks {
         }
 
         long unansweredSinceNanos() {
-            return unanswered.isEmpty() ? NEVER : unanswered.values().iterator().next().sentNanos;
+            return unanswered.isEmpty()
+                    ? Batch.NEVER
+                    : unanswered.values().iterator().next().sentNanos;
         }
 
         int toMillis(long heldNanos) {

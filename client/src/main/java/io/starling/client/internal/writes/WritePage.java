@@ -3,11 +3,10 @@ package io.starling.client.internal.writes;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
-import io.starling.client.WriteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The memory of a {@link WriteBuffer}, which it lends to its submissions in place of a copy. */
+/** The memory of a {@code WriteBuffer}, which it lends to its submissions in place of a copy. */
 public final class WritePage {
     /** For a write that has no version, and so would come out of order if only it were refused and sent again. */
     public static final long ALONE = 1;

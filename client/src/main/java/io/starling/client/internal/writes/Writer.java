@@ -304,13 +304,13 @@ public final class Writer implements WriteLinks.Listener {
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
         long droppedNanos = dropped.ageNanos(now);
-        long triedNanos = live ? Math.min(oldestTriedNanos(), dropped.triedNanos()) : WriteLinks.NEVER;
+        long triedNanos = live ? Math.min(oldestTriedNanos(), dropped.triedNanos()) : Batch.NEVER;
         own.setOldest(triedNanos);
         // Pongs must not pass a write that is held back. One that is on its way is seldom worth a word.
         boolean worthTelling = blocking > 0 || !ready.isEmpty() || triedNanos <= now - WORTH_TELLING_NANOS;
         links.onMissing(
                 heldNanos,
-                worthTelling ? triedNanos : WriteLinks.NEVER,
+                worthTelling ? triedNanos : Batch.NEVER,
                 dropped.triedNanos() <= now - GRACE_NANOS ? droppedNanos : 0);
     }
 
@@ -318,9 +318,8 @@ public final class Writer implements WriteLinks.Listener {
     private long oldestTriedNanos() {
         Submission next = inbox.peek();
         return Stream.concat(Stream.concat(ready.stream(), resting.stream()), links.unanswered())
-                .mapToLong(batch ->
-                        Math.min(batch.triedNanos(WriteLinks.NEVER), batch.waitingTriedNanos(WriteLinks.NEVER)))
-                .reduce(next == null ? WriteLinks.NEVER : next.submittedNanos, Math::min);
+                .mapToLong(batch -> Math.min(batch.triedNanos(Batch.NEVER), batch.waitingTriedNanos(Batch.NEVER)))
+                .reduce(next == null ? Batch.NEVER : next.submittedNanos, Math::min);
     }
 
     private void noteWait(long waitNanos, long now) {
