@@ -136,8 +136,7 @@ export class Starling {
   async deleteSpace(name: string): Promise<void> {
     const { spaces, version: seen } = await this.#spaces();
     const found = spaces.find((space) => space.name === name);
-    // A put of an absent space may be on its way.
-    if (!found && !seen) return;
+    // An absent one is deleted too, since a put of it may be on its way.
     await this.#fetch(pathOf(name, { seen, made: found?.made }), undefined, 'DELETE');
   }
 

@@ -15,7 +15,7 @@ export interface Space extends SpaceLimits {
 
 export interface SpaceList {
   spaces: Space[];
-  version?: number;
+  version: number;
 }
 
 /** A change names what its caller has read, so that no late attempt undoes what came after it. */

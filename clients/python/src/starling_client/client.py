@@ -129,15 +129,14 @@ class Starling:
         """Makes a space, or replaces all its limits."""
         body = json.dumps(limits or {}).encode()
         listed = await self._read("/v1/spaces", None)
-        return cast(Space, await self._read(path_of(name, seen=listed.get("version", 0)), body, "PUT"))
+        return cast(Space, await self._read(path_of(name, seen=listed["version"]), body, "PUT"))
 
     async def delete_space(self, name: str) -> None:
         """Removes a space with all its data, if there is one."""
         listed = await self._read("/v1/spaces", None)
-        made = next((space["made"] for space in listed["spaces"] if space["name"] == name), None)
-        seen = listed.get("version", 0)
-        if made is not None or seen:  # A put of an absent space may be on its way.
-            await self._fetch(path_of(name, seen=seen, made=made or 0), None, "DELETE")
+        made = next((space["made"] for space in listed["spaces"] if space["name"] == name), 0)
+        # An absent one is deleted too, since a put of it may be on its way.
+        await self._fetch(path_of(name, seen=listed["version"], made=made), None, "DELETE")
 
     def _mark(self, mark: Mark) -> Coroutine[Any, Any, WriteResult]:
         return self._calls.lazy(mark, only_valid)

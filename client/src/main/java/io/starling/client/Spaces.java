@@ -26,12 +26,7 @@ public final class Spaces {
     public CompletableFuture<Space> put(Space space) {
         return read().thenCompose(seen -> calls.call(
                 StarlingGrpc.getPutSpaceMethod(),
-                seen.getVersion() == 0
-                        ? space
-                        : Space.newBuilder()
-                                .setSeen(seen.getVersion())
-                                .mergeFrom(space)
-                                .build(),
+                Space.newBuilder().setSeen(seen.getVersion()).mergeFrom(space).build(),
                 parts -> parts.get(0)));
     }
 
@@ -55,9 +50,6 @@ public final class Spaces {
         Optional<Space> found = seen.getSpacesList().stream()
                 .filter(space -> space.getName().equals(name))
                 .findAny();
-        if (found.isEmpty() && seen.getVersion() == 0) {
-            return CompletableFuture.completedFuture(false);
-        }
         var request = DeleteSpaceRequest.newBuilder()
                 .setName(name)
                 .setMade(found.map(Space::getMade).orElse(0L))
