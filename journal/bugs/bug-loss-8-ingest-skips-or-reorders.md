@@ -69,3 +69,10 @@ With a transaction every 100 ms, results were stale for 19, 65 and 100% of that 
 The fix stays, since that loses nothing. Ending the merge by the clock alone would reorder a backlog that spans the sixth minute. `aSilentPartitionHoldsUpANewGroupForSixMinutesAtMost` is expected to fail.
 
 **Left.** Its processes do not wait for each other then, which `meanwhileItsProcessesKeepStep` shows as an expected failure. That would limit every new group to twice its producers' pace, and was not tried.
+
+## The ordering by time is gone
+
+The independent test of connectors, run by a model, lost half of all visits behind a producer that saw added partitions only after ten minutes (loss-41). Its cause is that of all the above: the merge trusted timestamps and a span of six minutes.
+`ingest` now stops at a growth, and sorts the backlog on the operator's word. [730](../730-ingest-stops-when-a-topic-grows.md) has the rule, its proof and the options that lost.
+
+**Tests.** `SettlingTest`, `SortedWritesTest`, `ReaderTest.aRecordThatCameAfterAGrowthIsNotGivenOutThoughOnlyItsLeaderKnowsYet` and `IngestTopicsIT`. `TimeOrderTest` went with its classes.

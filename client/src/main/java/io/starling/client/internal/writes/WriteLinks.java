@@ -194,7 +194,7 @@ final class WriteLinks {
      * Gateways hear at once that writes wait, or no longer do, and else with each heartbeat.
      *
      * @param heldNanos how long writes have been held back of late
-     * @param triedNanos when the oldest without an outcome was first tried, or {@link #Batch.NEVER}
+     * @param triedNanos when the oldest without an outcome was first tried, or {@link Batch#NEVER}
      * @param droppedNanos see {@link DroppedWrites#ageNanos}
      */
     void onMissing(long heldNanos, long triedNanos, long droppedNanos) {
