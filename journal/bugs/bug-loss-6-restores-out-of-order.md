@@ -90,3 +90,16 @@ The only put that replaces nothing has version 0, and would let every late put r
 
 **In 0.8.0** no node runs at level 5, so the command's second way to send fences is deleted. It refuses a running cluster below level 6 before it writes anything.
 `RestoresTest.noFenceReplacesOneThatIsPutDuringARestore` and `TargetTest` replace both tests.
+
+## Backups and restores of 0.6.0
+
+**Found by** the independent test of these fixes, run by a model. These are the two cases under "What cannot even be named".
+
+**Cause.** An id that was restored below level 6 equals one that was written there, and 0.6.0's backups from around a `recover` equal those of two fleets. So a merge kept or revived what had ended, with exit code 0.
+
+**Fix.** Neither can be ordered, but both can be suspected. An export now tells the time of `UnnotedRestores`, which needs no new level. `Holdings` reads it before a restore, and the command refuses a space that may hold an unordered relative of the file, unless it gets `--merge`.
+Where the space may have taken in an unnoted backup, the command names the older ids, the marked ids and the fences that the file lacks. See [journal 725](../725-backups-that-do-not-tell-their-past.md).
+
+**Cost.** Each restore first reads its target. A cluster that had fences but not one id at its upgrade has no such time, so its fences are not named. Nor does a backup of 0.7.0 tell that time, nor an export in which a node of 0.7.0 takes part.
+
+**Tests.** `OldBackupsTest`. It replaces the two cases of `BackupsAfterRecoveryTest` that were expected to fail, which asked a table to end what it cannot tell from its own.

@@ -10,6 +10,7 @@
 
 **Cost.** Two bytes for each visit in a backup. Beyond a million events of one shard in one snapshot, moved visits still tie.
 
-**Left open.** Backups of 0.6.0 lack the shard, and rows of level 5 must keep their effect.
+**Backups of 0.6.0** lack the shard. To name every fence with a tie would have made most restores exit with 1, since all who are inside a new fence enter together.
+The shard follows from the id and the space's number, and `FirstShards` finds the one number up to 4,096 under which each record of the file is of one shard, and the shards rise. With under about ten ids several numbers fit, and the fences with ties are named.
 
-**Test.** `RestoredQueueTest`.
+**Tests.** `RestoredQueueTest`, and `OldBackupsTest` for old backups.

@@ -16,3 +16,12 @@ A common ancestor does not count, since two tenants may begin with the same back
 **Left open.** Level 5 can record neither fact. To refuse the own cluster's newer spaces there was tried and undone, since an independent try found that an interrupted restore could then not be repeated. Backups of 0.6.0 do not say when their space was made: two of them are still merged, and what only the older has is named.
 
 **Test.** `RestoredSpacesTest`.
+
+## What was left open
+
+**Fix.** `Spaces.listed` calls every space made again that followed a deleted one, if the history of calls has a gap, as from before level 6. That changes nothing stored. It covers a space that was deleted before the upgrade and made again after it, which the time of the upgrade would not.
+Two backups of 0.6.0 of one name are merged only with `--merge` ([journal 725](../725-backups-that-do-not-tell-their-past.md)).
+
+**Cost.** In such a cluster, a space that was made for another cluster's backup needs `--space`, once any earlier space has been deleted.
+
+**Tests.** `RemadeSpacesTest` and `OldBackupsTest.oldBackupsOfTwoSpacesOfOneNameAreNotMerged`.

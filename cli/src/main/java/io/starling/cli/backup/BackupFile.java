@@ -1,5 +1,8 @@
 package io.starling.cli.backup;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import io.starling.api.v1.Fence;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
@@ -85,6 +88,12 @@ public final class BackupFile {
                 .getFencesList()
                 .forEach(fence -> ops.addOpsBuilder().setPut(fence));
         return ops.getOpsList();
+    }
+
+    /** By name. */
+    static Map<String, Fence> puts(ExportPart part) throws IOException {
+        return FenceList.parseFrom(part.getFences()).getFencesList().stream()
+                .collect(Collectors.toMap(Fence::getName, fence -> fence, (one, other) -> other));
     }
 
     Summary finish() throws IOException {

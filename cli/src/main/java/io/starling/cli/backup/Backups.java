@@ -1,5 +1,7 @@
 package io.starling.cli.backup;
 
+import java.util.function.Supplier;
+import io.starling.client.Export;
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
 import io.starling.client.StarlingClient;
@@ -22,6 +24,14 @@ public final class Backups {
     /** A gateway whose machine is gone or frozen gives no error, so the client runs out of patience. */
     private static final Set<Status.Code> BROKEN_OFF = Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED);
 
+    interface PartReader {
+        void read(ExportPart part) throws IOException;
+    }
+
+    private interface Attempt<T> {
+        T run() throws IOException, InterruptedException;
+    }
+
     private Backups() {}
 
     /** An earlier file of that name stays until the new one is whole and on disk. */
@@ -34,10 +44,33 @@ public final class Backups {
         if (Files.exists(file) && !Files.isRegularFile(file)) {
             throw BadInput.of("Cannot write %s: it is not an ordinary file", file);
         }
-        // An export cannot outlive its gateway or a failover, so the only way on is to start at a new snapshot.
+        return retrying(() -> saveOnce(client, file, folder, progress), progress);
+    }
+
+    /** Passes on the parts of an export. If that breaks off, those of another follow. */
+    static void scan(Supplier<Export> exports, PartReader parts) throws IOException {
+        try {
+            retrying(
+                    () -> {
+                        try (Export export = exports.get()) {
+                            for (ExportPart part = export.next(); part != null; part = export.next()) {
+                                parts.read(part);
+                            }
+                        }
+                        return true;
+                    },
+                    progress -> {});
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("The restore was interrupted. It is safe to run it again", e);
+        }
+    }
+
+    /** An export cannot outlive its gateway or a failover, so the only way on is to start at a new snapshot. */
+    private static <T> T retrying(Attempt<T> reading, Consumer<String> progress) throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return saveOnce(client, file, folder, progress);
+                return reading.run();
             } catch (StarlingException e) {
                 if (!BROKEN_OFF.contains(e.code()) || attempt == ATTEMPTS) {
                     throw e;

@@ -52,7 +52,7 @@ public final class Restore {
                 "Left out %s: the cluster may have another object with its id",
                 "To put back an object in place of another, remove that, and run it again with --add-forgotten."),
         LACKING(
-                "Kept %s: it is from an earlier backup, and this one lacks it, so it may have ended",
+                "Kept %s: it may be from an earlier backup, and this one lacks it, so it may have ended",
                 "Where the file lacks an object of an earlier backup, remove that if it has ended."),
         DISPUTED(
                 "Kept the marks of %s: the file has others from another cluster, which may be newer",
@@ -66,6 +66,12 @@ public final class Restore {
         OTHER_FENCE(
                 "Kept the fence %s: the file has another of that name, which may be newer",
                 "Where two clusters have put one fence differently, check it, and put the right one."),
+        REORDERED_FENCE(
+                "Restored the fence %s, but members who entered it together may have changed places",
+                "A backup of 0.6.0 with very few objects does not show the order of members who entered together. Check it."),
+        UNORDERED_SPACE(
+                "Left out the space %s: it may hold an earlier or later backup of the same fleet, and neither shows which",
+                "To replace a space's data, restore the newest backup into an empty space. To add another fleet's, give --merge."),
         ENDED_SPACE(
                 "Left out the space %s: the cluster's may be another of that name, as after it was deleted and made again",
                 "To restore into a space that may be another, name it with --space."),
@@ -112,16 +118,20 @@ public final class Restore {
     private final BackupFile.Summary backup;
     private final Target target;
 
-    private Restore(StarlingClient client, SavedSpace saved, BackupFile.Summary backup, Set<Cause> overruled) {
+    /** See {@link Holdings#unnotedUntil}. */
+    private final long unnotedUntil;
+
+    private Restore(StarlingClient client, SavedSpace saved, BackupFile.Summary backup, Holdings held, Set<Cause> overruled) {
         this.saved = saved;
         this.backup = backup;
         target = new Target(client.status().join());
+        unnotedUntil = held.unnotedUntil(target.space.getName(), saved);
         this.client = client;
         this.overruled = overruled;
     }
 
     /**
-     * Writes back a file that has been checked.
+     * Writes back a file that has been checked, whatever the space holds.
      *
      * @param overruled the doubts that the operator has decided in favour of the file
      */
@@ -132,7 +142,19 @@ public final class Restore {
             Set<Cause> overruled,
             Consumer<String> progress)
             throws IOException {
-        return new Restore(client, saved, checked, overruled).writeAll(progress);
+        return run(client, saved, checked, Holdings.ofOne(client), overruled, progress);
+    }
+
+    /** The same, where the holdings of the client's space have been read. */
+    public static Report run(
+            StarlingClient client,
+            SavedSpace saved,
+            BackupFile.Summary checked,
+            Holdings held,
+            Set<Cause> overruled,
+            Consumer<String> progress)
+            throws IOException {
+        return new Restore(client, saved, checked, held, overruled).writeAll(progress);
     }
 
     /** The objects and keys of a part that no cluster would take. */
@@ -168,7 +190,7 @@ public final class Restore {
             part.getObjectsList().stream()
                     .filter(this::mayHaveExpired)
                     .forEach(object -> leftOut.add(new LeftOut(Cause.DOUBTFUL_AGE, object.getId())));
-            write(objects, part.getObjectsList().stream().map(this::withOrigin).toList());
+            write(objects, part.getObjectsList().stream().map(saved.firstShards::fillIn).map(this::withOrigin).toList());
             write(
                     others,
                     part.getKeysList().stream().map(key -> dated(key).build()).toList());
@@ -177,8 +199,11 @@ public final class Restore {
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
-        if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID) && (conclude() || beforeRecovery)) {
+        if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID) && (conclude() || beforeRecovery || unnotedUntil > 0)) {
             nameLacking(beforeRecovery);
+        }
+        if (standing != Outcome.DUPLICATE && !target.wrote(saved.id)) {
+            saved.firstShards.unorderedFences().forEach(name -> leftOut.add(new LeftOut(Cause.REORDERED_FENCE, name)));
         }
         if (!toInsistOn.isEmpty()) {
             outcomes += ". Those in conflict then got the file's marks that do not expire, where they had room";
@@ -202,7 +227,7 @@ public final class Restore {
                 .setRevive(overruled.contains(Cause.FORGOTTEN))
                 .setOwn(own)
                 .setOutdated(standing == Outcome.CONFLICT || (old && (own || !target.isEmpty())));
-        return new RestoredFences(client.fences(), restore.build(), leftOut::add).write(saved.fences, progress);
+        return new RestoredFences(client.fences(), restore.build(), unnotedUntil, leftOut::add).write(saved.fences, progress);
     }
 
     /** See {@code Forget.asks}. */
@@ -249,27 +274,25 @@ public final class Restore {
         return doubts.get();
     }
 
-    /** Names the objects that the file lacks, and that came from backups or from a cluster which it may descend from. */
+    /** Names the objects that the file lacks, and that may be from backups or from a cluster which it descends from. */
     private void nameLacking(boolean beforeRecovery) throws IOException {
-        Lineage lineage = new Lineage(saved.ancestors).with(Lineage.of(saved.id));
+        Lineage lineage = saved.lineage();
         Set<String> ids = new HashSet<>();
-        try (var export = client.export()) {
-            for (ExportPart part = export.next(); part != null; part = export.next()) {
-                part.getObjectsList().stream()
-                        .filter(each -> each.getPlaced() || each.getMarksCount() + each.getMarkFieldsCount() > 0)
-                        .filter(each -> !each.getSourcesList().contains(saved.id)
-                                && !each.getPartialSourcesList().contains(saved.id))
-                        .filter(each -> lineage.doubtsAny(each.getSourcesList())
-                                || lineage.doubtsAny(each.getPartialSourcesList())
-                                || (beforeRecovery && wasPresentBefore(each)))
-                        .forEach(each -> ids.add(each.getId()));
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IOException("The restore was interrupted. It is safe to run it again", e);
-        }
+        Backups.scan(client::export, part -> part.getObjectsList().stream()
+                .filter(each -> each.getPlaced() || isMarked(each))
+                .filter(each -> !each.getSourcesList().contains(saved.id)
+                        && !each.getPartialSourcesList().contains(saved.id))
+                .filter(each -> lineage.doubtsAny(each.getSourcesList())
+                        || lineage.doubtsAny(each.getPartialSourcesList())
+                        || ((beforeRecovery || unnotedUntil > 0) && wasPresentBefore(each))
+                        || (unnotedUntil > 0 && isMarked(each) && each.getSourcesCount() == 0))
+                .forEach(each -> ids.add(each.getId())));
         saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
         ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
+    }
+
+    private static boolean isMarked(StoredObject object) {
+        return object.getMarksCount() + object.getMarkFieldsCount() > 0;
     }
 
     /** Nothing shows whether another cluster's snapshots or its clocks were right, unless the snapshots are still to come. */

@@ -1,5 +1,7 @@
 package io.starling.cli.backup;
 
+import io.starling.api.v1.BackupId;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
@@ -28,12 +30,24 @@ import java.util.stream.IntStream;
 final class RestoredFences {
     private final Fences fences;
     private final FenceRestore restore;
+
+    /** For a fence that the file lacks. It doubts those that the space has had since it may have taken in an unnoted backup. */
+    private final FenceRestore ofLacking;
+
     private final Consumer<LeftOut> leftOut;
 
     /** The versions of the space's fences when the restore began. */
     private final Map<String, Long> live = new HashMap<>();
 
-    RestoredFences(Fences fences, FenceRestore restore, Consumer<LeftOut> leftOut) {
+    RestoredFences(Fences fences, FenceRestore restore, long unnotedUntil, Consumer<LeftOut> leftOut) {
+        // No space was made so late, so this ancestor covers nothing.
+        BackupId unnoted = restore.getTarget().toBuilder()
+                .setMade(Long.MAX_VALUE)
+                .setSnapshot(unnotedUntil)
+                .setDoubtedUntil(unnotedUntil)
+                .build();
+        Lineage ancestors = new Lineage(restore.getAncestorsList()).with(unnotedUntil > 0 ? Lineage.of(unnoted) : Lineage.NONE);
+        ofLacking = restore.toBuilder().setLacking(true).clearAncestors().addAllAncestors(ancestors.backups()).build();
         this.fences = fences;
         this.restore = restore;
         this.leftOut = leftOut;
@@ -80,7 +94,7 @@ final class RestoredFences {
         lacking.forEach((name, version) -> {
             long hash = GravePairs.hashOf(name);
             deletions.add(FenceOp.newBuilder()
-                    .setRestore(restore.toBuilder().setLacking(!buried.containsKey(hash)))
+                    .setRestore(buried.containsKey(hash) ? restore : ofLacking)
                     .setDelete(FenceDelete.newBuilder().setName(name).setVersion(buried.getOrDefault(hash, version)))
                     .build());
         });

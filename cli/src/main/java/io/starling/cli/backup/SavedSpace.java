@@ -1,5 +1,9 @@
 package io.starling.cli.backup;
 
+import java.util.HashMap;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.StoredVisit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.starling.api.Exports;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
@@ -23,9 +27,14 @@ public final class SavedSpace {
 
     final EvenParts parts;
     final List<ExportPart> fences = new ArrayList<>();
+    final Map<String, Fence> puts = new HashMap<>();
+    final FirstShards firstShards = new FirstShards();
     long objects;
     BackupId id = BackupId.getDefaultInstance();
     List<BackupId> ancestors = List.of();
+
+    /** It may descend from any backup before this snapshot, though its ancestors lack that. */
+    long unnotedUntil;
 
     private SavedSpace(Path file, Space space) {
         this.space = space;
@@ -40,7 +49,9 @@ public final class SavedSpace {
                 new SavedSpace(
                         file, Space.newBuilder().setName(SpaceRules.DEFAULT).build()));
         Map<String, SpaceOrigin> origins = new TreeMap<>();
+        var tellsAncestors = new AtomicBoolean();
         BackupFile.Summary summary = BackupFile.readRecords(file, (offset, encoded, part) -> {
+            tellsAncestors.compareAndSet(false, showsNewFields(part));
             if (Exports.isLast(part)) {
                 part.getOriginsList().forEach(origin -> origins.put(orDefault(origin.getSpace()), origin));
                 return;
@@ -52,8 +63,12 @@ public final class SavedSpace {
             } else if (part.getFences().isEmpty()) {
                 owner.parts.cut(offset, encoded);
                 owner.objects += part.getObjectsCount();
+                if (!tellsAncestors.get()) {
+                    owner.firstShards.narrow(part.getObjectsList());
+                }
             } else {
                 owner.fences.add(part);
+                owner.puts.putAll(BackupFile.puts(part));
             }
         });
         all.forEach((name, saved) -> {
@@ -67,6 +82,10 @@ public final class SavedSpace {
             saved.id = Target.idOf(summary.cluster(), trueName, made, summary.snapshot()).toBuilder()
                     .setDoubtedUntil(namesItsSpace ? 0 : summary.snapshot())
                     .build();
+            if (trueName.equals(SpaceRules.DEFAULT)) {
+                saved.firstShards.settleOnDefault();
+            }
+            saved.unnotedUntil = tellsAncestors.get() ? origin.getUnnotedUntil() : Long.MAX_VALUE;
             saved.ancestors = origin.getFormerList().stream()
                     .filter(former -> made < former.getRecovered())
                     .map(former ->
@@ -75,6 +94,22 @@ public final class SavedSpace {
                     .backups();
         });
         return all;
+    }
+
+    /** Release 0.7.0 began to name ancestors, but kept the format's number. So only its other new fields show that none are missing. */
+    private static boolean showsNewFields(ExportPart part) {
+        return part.getOriginsCount() > 0
+                || !part.getDeletedFences().isEmpty()
+                || part.getObjectsList().stream()
+                        .anyMatch(each -> each.hasTies()
+                                || each.hasLastRemoval()
+                                || each.getEndedMarksCount() + each.getEndedFieldsCount() > 0
+                                || each.getVisitsList().stream().anyMatch(StoredVisit::hasShard));
+    }
+
+    /** Itself and its ancestors. */
+    Lineage lineage() {
+        return new Lineage(ancestors).with(Lineage.of(id));
     }
 
     static String orDefault(String space) {

@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import io.starling.cli.backup.Holdings;
 import io.starling.api.v1.Space;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.EndedSpaces;
@@ -51,8 +52,13 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Also put back objects and fences that it may have forgotten since.")
     boolean addForgotten;
 
+    @Option(
+            names = "--merge",
+            description = "Also write into a space that has other data, where an old backup does not show whether they are related.")
+    boolean merge;
+
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         if (!checkOnly && Files.exists(file) && !Files.isRegularFile(file)) {
             throw BadInput.of(
                     "%s is not an ordinary file, and a restore reads it more than once. Save it to one", file);
@@ -73,36 +79,53 @@ public final class RestoreCommand implements Callable<Integer> {
         if (chosen == null) {
             throw BadInput.of("%s has no space %s, but only %s", file, server.space, String.join(", ", saved.keySet()));
         }
-        return server.space.isEmpty() ? restoreByName(chosen, summary) : restore(server, "Restored: ", chosen, summary);
+        return restoreOne(chosen, summary);
     }
 
-    private int restoreByName(SavedSpace saved, BackupFile.Summary summary) throws IOException, InterruptedException {
-        ServerOptions namesake = server.in(summary.space());
-        List<Restore.LeftOut> ended;
-        try (var client = namesake.connect()) {
-            ended = EndedSpaces.findOne(client, saved);
+    private int restoreOne(SavedSpace saved, BackupFile.Summary summary) throws IOException {
+        ServerOptions target = server.space.isEmpty() ? server.in(summary.space()) : server;
+        Holdings held;
+        try (var client = target.connect()) {
+            held = Holdings.ofOne(client);
         }
-        return ended.isEmpty() ? restore(namesake, "Restored: ", saved, summary) : printLeftOut(ended);
+        List<Restore.LeftOut> ended = server.space.isEmpty() ? new EndedSpaces(held).inOwnSpace(saved) : List.of();
+        List<Restore.LeftOut> refused = ended.isEmpty() ? unordered(held, held.ownSpace(), saved) : ended;
+        return refused.isEmpty() ? restore(target, "Restored: ", saved, summary, held) : printLeftOut(refused);
     }
 
-    private int restoreCluster(Map<String, SavedSpace> saved, BackupFile.Summary summary)
-            throws IOException, InterruptedException {
-        List<Restore.LeftOut> ended;
+    private int restoreCluster(Map<String, SavedSpace> saved, BackupFile.Summary summary) throws IOException {
+        Holdings held;
         try (var admin = server.connect()) {
-            ended = EndedSpaces.find(admin, saved, summary);
+            held = Holdings.ofAll(admin);
         }
-        SavedSpace first = saved.values().iterator().next();
-        List<SavedSpace> lasting = saved.values().stream()
-                .filter(each -> !ended.contains(new Restore.LeftOut(Restore.Cause.ENDED_SPACE, each.space.getName())))
-                .toList();
-        int exitCode = saved.size() > 1 || SpaceRules.hasHadLimits(first.space)
-                ? restoreAll(lasting, summary)
-                : restore(server, "Restored: ", first, summary);
-        return exitCode | printLeftOut(ended);
+        List<Restore.LeftOut> named = new ArrayList<>(new EndedSpaces(held).among(saved, summary));
+        List<SavedSpace> lasting = new ArrayList<>();
+        saved.forEach((name, each) -> {
+            if (!named.contains(new Restore.LeftOut(Restore.Cause.ENDED_SPACE, name))) {
+                List<Restore.LeftOut> refused = unordered(held, saved.size() == 1 ? held.ownSpace() : name, each);
+                named.addAll(refused);
+                if (refused.isEmpty()) {
+                    lasting.add(each);
+                }
+            }
+        });
+        int exitCode = 0;
+        if (saved.size() > 1 || lasting.stream().anyMatch(each -> SpaceRules.hasHadLimits(each.space))) {
+            exitCode = restoreAll(lasting, summary, held);
+        } else if (!lasting.isEmpty()) {
+            exitCode = restore(server, "Restored: ", lasting.get(0), summary, held);
+        }
+        return exitCode | printLeftOut(named);
+    }
+
+    private List<Restore.LeftOut> unordered(Holdings held, String space, SavedSpace saved) {
+        return !merge && held.cannotOrder(space, saved)
+                ? List.of(new Restore.LeftOut(Restore.Cause.UNORDERED_SPACE, space))
+                : List.of();
     }
 
     /** Lower rates come last, so that they hold nothing up, even in a repeat. */
-    private int restoreAll(Collection<SavedSpace> saved, BackupFile.Summary summary) throws IOException {
+    private int restoreAll(Collection<SavedSpace> saved, BackupFile.Summary summary, Holdings held) throws IOException {
         int exitCode = 0;
         try (var admin = server.connect()) {
             Set<String> present = ServerOptions.await(admin.spaces().list()).stream()
@@ -114,7 +137,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 if (!present.contains(name)) {
                     RestoredLimits.make(admin, each);
                 }
-                exitCode |= restore(server.in(name), "Restored " + name + ": ", each, summary);
+                exitCode |= restore(server.in(name), "Restored " + name + ": ", each, summary, held);
             }
             for (String name : RestoredLimits.put(admin, saved, summary)) {
                 System.err.println("Kept the limits of the space " + name
@@ -125,10 +148,10 @@ public final class RestoreCommand implements Callable<Integer> {
         return exitCode;
     }
 
-    private int restore(ServerOptions target, String heading, SavedSpace saved, BackupFile.Summary summary)
+    private int restore(ServerOptions target, String heading, SavedSpace saved, BackupFile.Summary summary, Holdings held)
             throws IOException {
         try (var client = target.connect(false)) {
-            Restore.Report report = Restore.run(client, saved, summary, overruled(), Output.progress());
+            Restore.Report report = Restore.run(client, saved, summary, held, overruled(), Output.progress());
             System.out.println(heading + report.outcomes());
             return printLeftOut(report.leftOut());
         }

@@ -1,5 +1,6 @@
 package io.starling.cli.backup;
 
+import io.starling.cluster.env.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -80,7 +81,7 @@ class BackupsTest {
     @ParameterizedTest
     @CsvSource({"0, 180", "50, 130", "200, 100"})
     void aRestoreKeepsBelowItsSpacesRate(long used, double pace) {
-        var status = ClusterStatus.newBuilder().setClusterId("c");
+        var status = ClusterStatus.newBuilder().setLevel(Level.SIX).setClusterId("c");
         status.addSpacesBuilder()
                 .setName("bikes")
                 .setWritesPerSecond(200)
@@ -102,7 +103,7 @@ class BackupsTest {
         var gateway = new StarlingGrpc.StarlingImplBase() {
             @Override
             public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
-                replies.onNext(ClusterStatus.newBuilder().setClusterId("c").build());
+                replies.onNext(ClusterStatus.newBuilder().setLevel(Level.SIX).setClusterId("c").build());
                 replies.onCompleted();
             }
 

@@ -1,5 +1,10 @@
 package io.starling.cli.backup;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.nio.file.StandardCopyOption;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVisit;
 import io.starling.api.v1.ExportPart;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +13,21 @@ import java.nio.file.Path;
 /** A backup file of given parts. */
 public final class HandMadeBackup {
     private HandMadeBackup() {}
+
+    /** Takes out of a backup all that release 0.6.0 did not write. */
+    public static void makeOld(Path file) throws IOException {
+        List<ExportPart> parts = new ArrayList<>();
+        BackupFile.readRecords(file, (offset, encoded, part) -> {
+            var old = part.toBuilder().clearOrigins().clearDeletedFences();
+            for (StoredObject.Builder object : old.getObjectsBuilderList()) {
+                object.clearEndedMarks().clearEndedFields().clearLastRemoval().clearTies();
+                object.clearSources().clearPartialSources();
+                object.getVisitsBuilderList().forEach(StoredVisit.Builder::clearShard);
+            }
+            parts.add(old.build());
+        });
+        Files.move(write(file.getParent(), parts.toArray(ExportPart[]::new)), file, StandardCopyOption.REPLACE_EXISTING);
+    }
 
     public static Path write(Path folder, ExportPart... parts) throws IOException {
         Path file = folder.resolve("hand-made.backup");

@@ -76,7 +76,8 @@ class RestoredLimitsTest {
         return HandMadeBackup.write(folder, times.addAllSpaces(List.of(spaces)).build(), objects.build());
     }
 
+    /** Hand-made files look like those of 0.6.0, which do not show whether a space was made again between them. */
     private static int restore(FixtureNode node, Path file) {
-        return new CommandLine(new RestoreCommand()).execute(file.toString(), "--server", node.address());
+        return new CommandLine(new RestoreCommand()).execute(file.toString(), "--server", node.address(), "--merge");
     }
 }

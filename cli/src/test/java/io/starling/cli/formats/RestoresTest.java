@@ -383,8 +383,9 @@ class RestoresTest {
         }
     }
 
+    /** Hand-made files look like those of 0.6.0, which do not show whether a space was made again between them. */
     private static int command(FixtureNode node, Path file) {
-        return new CommandLine(new RestoreCommand()).execute(file.toString(), "--server", node.address());
+        return new CommandLine(new RestoreCommand()).execute(file.toString(), "--server", node.address(), "--merge");
     }
 
     private static void assertAllHasEnded(FixtureNode node) throws InterruptedException {

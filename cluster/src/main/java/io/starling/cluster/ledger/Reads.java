@@ -205,7 +205,7 @@ final class Reads {
             takeObjects(slice, image.keyRuns(), slot -> image.keys(slot, snapshot), wanted);
         } else {
             if (ask.getSlot() == 0) {
-                slice.addAllAncestors(image.ancestors()).addAllFormer(image.formerClusters());
+                slice.addAllAncestors(image.ancestors()).addAllFormer(image.formerClusters()).setUnnotedUntil(image.unnotedUntil());
             }
             takeObjects(
                     slice,

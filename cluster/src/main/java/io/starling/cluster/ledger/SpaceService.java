@@ -53,7 +53,7 @@ final class SpaceService {
         if (news.getSnapshot() == 0) {
             return;
         } else if (spaces.version() > ask.getVersion()) {
-            news.addAllSpaces(spaces.all()).setLastNumber(spaces.lastNumber());
+            news.addAllSpaces(spaces.listed()).setLastNumber(spaces.lastNumber());
         }
         for (ShardIds known : ask.getShardsList()) {
             ShardCopy copy = copies.get(known.getShard());

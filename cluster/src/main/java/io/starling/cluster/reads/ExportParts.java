@@ -1,5 +1,6 @@
 package io.starling.cluster.reads;
 
+import java.util.LongSummaryStatistics;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -57,6 +58,9 @@ final class ExportParts {
     private final ListMultimap<Long, FormerCluster> former =
             MultimapBuilder.treeKeys().arrayListValues().build();
 
+    /** Over the shards that tell it. */
+    private final LongSummaryStatistics unnotedUntil = new LongSummaryStatistics();
+
     ExportParts(int only, long madeAt) {
         made.put(only, madeAt);
         space = OptionalInt.of(only);
@@ -103,9 +107,10 @@ final class ExportParts {
                     .filter(each -> each.getCount() == Shards.COUNT)
                     .forEach(each -> origin.addAncestors(each.getElement()));
             former.keySet().forEach(cluster -> origin.addFormer(lostByAnyShard(cluster)));
-            if (origin.getMade() != 0 || origin.getAncestorsCount() + origin.getFormerCount() > 0) {
-                last.addOrigins(origin);
+            if (unnotedUntil.getCount() == Shards.COUNT) {
+                origin.setUnnotedUntil(unnotedUntil.getMax() >= origin.getMade() ? unnotedUntil.getMax() : 0);
             }
+            last.addOrigins(origin);
         });
         return last;
     }
@@ -125,6 +130,9 @@ final class ExportParts {
     }
 
     void add(ExportSlice slice) {
+        if (slice.hasUnnotedUntil()) {
+            unnotedUntil.accept(slice.getUnnotedUntil());
+        }
         slice.getFormerList().forEach(each -> former.put(each.getCluster(), each));
         slice.getAncestorsList()
                 .forEach(each -> ancestors

@@ -25,18 +25,6 @@ class RestoredQueueTest {
 
     @Test
     void thoseWhoEnteredTogetherKeepTheirOrderInAnotherSpace() {
-        assertOrderIsKept(visit -> {});
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "restored-queue: a backup of 0.6.0 does not say in which shard a visit began",
-            withExceptions = AssertionError.class)
-    void theyDoSoFromAnEarlierReleasesBackup() {
-        assertOrderIsKept(StoredVisit.Builder::clearShard);
-    }
-
-    private void assertOrderIsKept(Consumer<StoredVisit.Builder> asSaved) {
         cluster.putFence("a", "depot", 10);
         cluster.move("a", 10);
         Ports home = nodes.ports("a");
@@ -61,8 +49,6 @@ class RestoredQueueTest {
 
         var restores = WriteRequest.newBuilder();
         some.forEach(id -> restores.addWrites(cluster.backupOf("a", id)));
-        restores.getWritesBuilderList()
-                .forEach(write -> asSaved.accept(write.getStoredBuilder().getVisitsBuilder(0)));
         nodes.<WriteReply>ask(reply -> copy.writes().write(restores.build(), reply::done));
 
         List<String> restored = queue(copy);

@@ -42,6 +42,11 @@ final class SpaceHistory {
         return judge(call, snapshot, () -> effect.get().toBuilder()).build();
     }
 
+    /** Whether it has every call: none was made below level 6, and it has let go of none. */
+    boolean isWhole() {
+        return floor == 0;
+    }
+
     /** Whether a call from level 6 on may have put or deleted a space of this name. */
     boolean mayHaveHad(String name) {
         return calls.size() == MOST_CALLS

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import java.util.List;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.cluster.wire.DeletedSpace;
@@ -49,6 +50,16 @@ public final class Spaces {
 
     public Collection<NumberedSpace> all() {
         return byName.values();
+    }
+
+    /** The same for callers. Where the history has a gap, any space that followed a deleted one may have its name. */
+    public List<NumberedSpace> listed() {
+        int firstDeleted = history.isWhole() ? Integer.MAX_VALUE : deletions.keySet().intStream().min().orElse(Integer.MAX_VALUE);
+        return all().stream()
+                .map(each -> each.getNumber() < firstDeleted
+                        ? each
+                        : each.toBuilder().setSpace(each.getSpace().toBuilder().setMadeAgain(true)).build())
+                .toList();
     }
 
     /** That of {@code default} if there is no such space. */

@@ -128,6 +128,11 @@ public final class TableImage implements AutoCloseable {
         return head.getAncestorsList();
     }
 
+    /** See {@link UnnotedRestores}. */
+    public long unnotedUntil() {
+        return UnnotedRestores.until(head);
+    }
+
     public List<FormerCluster> formerClusters() {
         return Losses.formerClusters(head.getLostList());
     }

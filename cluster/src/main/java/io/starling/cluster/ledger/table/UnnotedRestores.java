@@ -29,6 +29,11 @@ final class UnnotedRestores {
         return until;
     }
 
+    /** The same for an image. All ids are in doubt while its table has had no row of level 6. */
+    static long until(ImageHead head) {
+        return head.hasUnnotedUntil() || head.getSlots() == 0 ? head.getUnnotedUntil() : head.getSnapshot();
+    }
+
     ImageHead.Builder addTo(ImageHead.Builder head) {
         return noting ? head.setUnnotedUntil(until) : head;
     }

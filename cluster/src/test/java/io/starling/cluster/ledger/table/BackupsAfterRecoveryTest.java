@@ -138,36 +138,6 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-6: an id that was restored below level 6 equals one that was written there",
-            withExceptions = AssertionError.class)
-    void aLaterBackupEndsACarWhoseBackupWasNotNoted() {
-        first.write(REPORT + 1);
-        second.take(List.of(), Restores.writesOf(first.backup().objects().get(0)));
-        first.write(REMOVAL + 2);
-        first.forget();
-
-        second.restore(first.backup());
-
-        assertThat(second.object("car").getPlaced()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "loss-6: a backup by 0.6.0 names no former cluster", withExceptions = AssertionError.class)
-    void aLaterBackupEndsACarThoughItDoesNotTellOfTheRecoveryBetweenThem() {
-        first.write(REPORT + 1);
-        second.restore(first.backup());
-        first.write(REMOVAL + 2);
-        first.recoverFrom(first);
-        first.forget();
-        Backup later = first.backup();
-
-        second.restore(new Backup(later.id(), List.of(), later.objects()));
-
-        assertThat(second.object("car").getPlaced()).isFalse();
-    }
-
-    @Test
     void aBackupFromTheLostTimeLeavesTheNextCarWithItsId() {
         second.write();
         first.write(REPORT + 8, REMOVAL + 9);
