@@ -11,8 +11,10 @@ The facts were never stored, so nothing can order them. The question was only wh
 | **Refuse where the space may hold a relative that neither side's ancestors cover.** | Chosen. What the fleet writes itself never counts, nor does the file's own earlier run. |
 
 **One number says what is unknown.** A space and a backup each have a snapshot up to which they may have taken in backups without a trace. It is 0 for a cluster that began at level 6, and has no end for a file of 0.6.0.
-The command compares it with the snapshots of the backups on the other side. No row has a new effect, so this works at level 6.
+The command compares it with the snapshots of the backups on the other side. That is up to the command, so it works at level 6.
 
 **A wrong guess.** The file's format was to tell 0.6.0 from 0.7.0, but both wrote format 3. So a file counts as new if it has any field that 0.6.0 lacked. A plain one of 0.7.0 can pass for old, which errs towards refusing. From 0.8.0 on each file has its origins.
+
+**What a test caught.** A table had one such time for all spaces, which any `RESTORE` without a backup raised. In an export, one tenant could thus see another's restore, and get its backups refused (`SpaceLeaksTest`). From level 7 on, such a write raises only its own space's time.
 
 **Why `--merge`, and not `--space`.** `--space` also picks one space from a file, and moves a fleet out of `default`. Who gives it has not said that the fleets are unrelated.

@@ -12,3 +12,17 @@ Any other mark keeps its own and is named, with exit code 1, unless downtime sin
 **Cost.** An outage before the later backup can get unchanged timed marks named, as an independent try confirmed. That case is expected to fail. A claim that its holder has added again with a shorter life can get the longer one back.
 
 **Test.** `RestoredExpiriesTest`.
+
+## Unchanged marks were named
+
+**Found by** the independent try of this fix, run by a model.
+
+**Cause.** Each cluster's outages move its expiries, so two copies of an untouched mark drift apart. The same happened after an outage at home, between the way out and the way back.
+
+**Fix.** A backup names, for each timed mark that its cluster has not set, a backup of the cluster that did. From level 7 on, a table that has seen that one compares nothing, and passes the origin on to its own backups.
+
+**Rejected.** Served times of two clusters have different starts, and a table does not know its downtime at the moment of a restore. To allow for the backup's downtime would hide a mark that was shortened by less.
+
+**Cost.** About 40 bytes in a backup for each such mark. A backup of 0.7.0 has no origins, so its marks are still named.
+
+**Tests.** The last three of `RestoredExpiriesTest`.

@@ -303,6 +303,8 @@ public final class WriteRules {
     private static void checkLineage(StoredObject stored) {
         checkRange("the number of stored.sources", stored.getSourcesCount(), 0, Restores.MOST_ANCESTORS);
         checkRange("the number of stored.ancestors", stored.getAncestorsCount(), 0, Restores.MOST_ANCESTORS);
+        checkRange("the number of stored.expiryOrigins", stored.getExpiryOriginsCount(), 0, Limits.TAGS);
+        stored.getExpiryOriginsMap().values().forEach(backup -> QueryRules.checkKnown("stored.expiryOrigins", backup));
         QueryRules.checkKnown("stored.backup", stored.getBackup());
         stored.getSourcesList().forEach(backup -> QueryRules.checkKnown("stored.sources", backup));
         stored.getAncestorsList().forEach(backup -> QueryRules.checkKnown("stored.ancestors", backup));

@@ -1,11 +1,9 @@
 package io.starling.cli.backup;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import io.starling.api.v1.Fence;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
@@ -23,7 +21,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;

@@ -1,9 +1,8 @@
 package io.starling.cli.backup;
 
-import java.util.function.Supplier;
-import io.starling.client.Export;
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
+import io.starling.client.Export;
 import io.starling.client.StarlingClient;
 import io.starling.client.StarlingException;
 import io.starling.model.BadInput;
@@ -16,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Copies a cluster to a backup file. {@link Restore} is the way back. */
 public final class Backups {
@@ -67,7 +67,8 @@ public final class Backups {
     }
 
     /** An export cannot outlive its gateway or a failover, so the only way on is to start at a new snapshot. */
-    private static <T> T retrying(Attempt<T> reading, Consumer<String> progress) throws IOException, InterruptedException {
+    private static <T> T retrying(Attempt<T> reading, Consumer<String> progress)
+            throws IOException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try {
                 return reading.run();

@@ -1,29 +1,17 @@
 package io.starling.cli.backup;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import io.starling.api.v1.BackupId;
-import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.Space;
-import io.starling.api.v1.SpaceOrigin;
-import io.starling.api.v1.StoredObject;
 import io.starling.cli.backup.Restore.Cause;
 import io.starling.cli.backup.Restore.LeftOut;
-import io.starling.client.Export;
-import io.starling.client.StarlingClient;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.model.SpaceRules;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Backups hold no deletions of spaces. So this compares a backup's spaces with what the cluster's have taken in. */
 public final class EndedSpaces {
@@ -57,7 +45,8 @@ public final class EndedSpaces {
             if (namesake == null && isFromEarlierBackup(present.getName(), savedDefault, backup)) {
                 found.add(new LeftOut(Cause.LACKING_SPACE, present.getName()));
             } else if (namesake != null && !present.getName().equals(SpaceRules.DEFAULT)) {
-                boolean wasCopied = Descent.of(savedDefault).knowsNameOf(held.descentOf(held.ownSpace()), present.getMade());
+                boolean wasCopied =
+                        Descent.of(savedDefault).knowsNameOf(held.descentOf(held.ownSpace()), present.getMade());
                 if (mayBeAnother(present, namesake, wasCopied)) {
                     found.add(new LeftOut(Cause.ENDED_SPACE, present.getName()));
                 }

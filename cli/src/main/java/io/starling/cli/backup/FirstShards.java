@@ -54,7 +54,8 @@ final class FirstShards {
         if (object.getVisitsList().stream().allMatch(StoredVisit::hasShard)) {
             return object;
         } else if (numbers.cardinality() != 1) {
-            object.getVisitsList().forEach(visit -> withoutShard.add(new Arrival(visit.getFence(), visit.getSnapshot())));
+            object.getVisitsList()
+                    .forEach(visit -> withoutShard.add(new Arrival(visit.getFence(), visit.getSnapshot())));
             return object;
         }
         var filled = object.toBuilder();

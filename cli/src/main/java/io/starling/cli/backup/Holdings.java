@@ -104,7 +104,8 @@ public final class Holdings {
                         originOf(space).getFormerList().stream().map(FormerCluster::getCluster))
                 .map(cluster -> Target.idOf(cluster, space, made, Long.MAX_VALUE))
                 .toList();
-        return new Descent(own, Sets.union(sources.get(space), Set.copyOf(takenBy(space).backups())));
+        return new Descent(
+                own, Sets.union(sources.get(space), Set.copyOf(takenBy(space).backups())));
     }
 
     /** The backups that have been restored in full. */

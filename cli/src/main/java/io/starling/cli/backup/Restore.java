@@ -121,7 +121,8 @@ public final class Restore {
     /** See {@link Holdings#unnotedUntil}. */
     private final long unnotedUntil;
 
-    private Restore(StarlingClient client, SavedSpace saved, BackupFile.Summary backup, Holdings held, Set<Cause> overruled) {
+    private Restore(
+            StarlingClient client, SavedSpace saved, BackupFile.Summary backup, Holdings held, Set<Cause> overruled) {
         this.saved = saved;
         this.backup = backup;
         target = new Target(client.status().join());
@@ -190,7 +191,12 @@ public final class Restore {
             part.getObjectsList().stream()
                     .filter(this::mayHaveExpired)
                     .forEach(object -> leftOut.add(new LeftOut(Cause.DOUBTFUL_AGE, object.getId())));
-            write(objects, part.getObjectsList().stream().map(saved.firstShards::fillIn).map(this::withOrigin).toList());
+            write(
+                    objects,
+                    part.getObjectsList().stream()
+                            .map(saved.firstShards::fillIn)
+                            .map(this::withOrigin)
+                            .toList());
             write(
                     others,
                     part.getKeysList().stream().map(key -> dated(key).build()).toList());
@@ -199,7 +205,8 @@ public final class Restore {
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
-        if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID) && (conclude() || beforeRecovery || unnotedUntil > 0)) {
+        if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)
+                && (conclude() || beforeRecovery || unnotedUntil > 0)) {
             nameLacking(beforeRecovery);
         }
         if (standing != Outcome.DUPLICATE && !target.wrote(saved.id)) {
@@ -227,7 +234,8 @@ public final class Restore {
                 .setRevive(overruled.contains(Cause.FORGOTTEN))
                 .setOwn(own)
                 .setOutdated(standing == Outcome.CONFLICT || (old && (own || !target.isEmpty())));
-        return new RestoredFences(client.fences(), restore.build(), unnotedUntil, leftOut::add).write(saved.fences, progress);
+        return new RestoredFences(client.fences(), restore.build(), unnotedUntil, leftOut::add)
+                .write(saved.fences, progress);
     }
 
     /** See {@code Forget.asks}. */
@@ -278,15 +286,17 @@ public final class Restore {
     private void nameLacking(boolean beforeRecovery) throws IOException {
         Lineage lineage = saved.lineage();
         Set<String> ids = new HashSet<>();
-        Backups.scan(client::export, part -> part.getObjectsList().stream()
-                .filter(each -> each.getPlaced() || isMarked(each))
-                .filter(each -> !each.getSourcesList().contains(saved.id)
-                        && !each.getPartialSourcesList().contains(saved.id))
-                .filter(each -> lineage.doubtsAny(each.getSourcesList())
-                        || lineage.doubtsAny(each.getPartialSourcesList())
-                        || ((beforeRecovery || unnotedUntil > 0) && wasPresentBefore(each))
-                        || (unnotedUntil > 0 && isMarked(each) && each.getSourcesCount() == 0))
-                .forEach(each -> ids.add(each.getId())));
+        Backups.scan(
+                client::export,
+                part -> part.getObjectsList().stream()
+                        .filter(each -> each.getPlaced() || isMarked(each))
+                        .filter(each -> !each.getSourcesList().contains(saved.id)
+                                && !each.getPartialSourcesList().contains(saved.id))
+                        .filter(each -> lineage.doubtsAny(each.getSourcesList())
+                                || lineage.doubtsAny(each.getPartialSourcesList())
+                                || ((beforeRecovery || unnotedUntil > 0) && wasPresentBefore(each))
+                                || (unnotedUntil > 0 && isMarked(each) && each.getSourcesCount() == 0))
+                        .forEach(each -> ids.add(each.getId())));
         saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
         ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
     }

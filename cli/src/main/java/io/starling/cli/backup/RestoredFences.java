@@ -1,7 +1,6 @@
 package io.starling.cli.backup;
 
 import io.starling.api.v1.BackupId;
-import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
@@ -13,6 +12,7 @@ import io.starling.cli.backup.Restore.Cause;
 import io.starling.cli.backup.Restore.LeftOut;
 import io.starling.cli.fences.FenceLoad;
 import io.starling.client.Fences;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.model.FenceRules;
 import io.starling.model.GravePairs;
 import java.io.IOException;
@@ -46,8 +46,13 @@ final class RestoredFences {
                 .setSnapshot(unnotedUntil)
                 .setDoubtedUntil(unnotedUntil)
                 .build();
-        Lineage ancestors = new Lineage(restore.getAncestorsList()).with(unnotedUntil > 0 ? Lineage.of(unnoted) : Lineage.NONE);
-        ofLacking = restore.toBuilder().setLacking(true).clearAncestors().addAllAncestors(ancestors.backups()).build();
+        Lineage ancestors =
+                new Lineage(restore.getAncestorsList()).with(unnotedUntil > 0 ? Lineage.of(unnoted) : Lineage.NONE);
+        ofLacking = restore.toBuilder()
+                .setLacking(true)
+                .clearAncestors()
+                .addAllAncestors(ancestors.backups())
+                .build();
         this.fences = fences;
         this.restore = restore;
         this.leftOut = leftOut;

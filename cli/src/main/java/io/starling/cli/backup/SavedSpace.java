@@ -1,14 +1,12 @@
 package io.starling.cli.backup;
 
-import java.util.HashMap;
-import io.starling.api.v1.Fence;
-import io.starling.api.v1.StoredVisit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.starling.api.Exports;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Fence;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceOrigin;
+import io.starling.api.v1.StoredVisit;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.model.BadInput;
 import io.starling.model.Restores;
@@ -16,9 +14,11 @@ import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** What a backup holds of one space. */
 public final class SavedSpace {

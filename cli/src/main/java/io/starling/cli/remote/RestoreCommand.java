@@ -1,9 +1,9 @@
 package io.starling.cli.remote;
 
-import io.starling.cli.backup.Holdings;
 import io.starling.api.v1.Space;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.EndedSpaces;
+import io.starling.cli.backup.Holdings;
 import io.starling.cli.backup.Restore;
 import io.starling.cli.backup.RestoredLimits;
 import io.starling.cli.backup.SavedSpace;
@@ -54,7 +54,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--merge",
-            description = "Also write into a space that has other data, where an old backup does not show whether they are related.")
+            description =
+                    "Also write into a space that has other data, where an old backup does not show whether they are related.")
     boolean merge;
 
     @Override
@@ -148,7 +149,8 @@ public final class RestoreCommand implements Callable<Integer> {
         return exitCode;
     }
 
-    private int restore(ServerOptions target, String heading, SavedSpace saved, BackupFile.Summary summary, Holdings held)
+    private int restore(
+            ServerOptions target, String heading, SavedSpace saved, BackupFile.Summary summary, Holdings held)
             throws IOException {
         try (var client = target.connect(false)) {
             Restore.Report report = Restore.run(client, saved, summary, held, overruled(), Output.progress());

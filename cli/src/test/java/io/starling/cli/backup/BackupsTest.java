@@ -1,6 +1,5 @@
 package io.starling.cli.backup;
 
-import io.starling.cluster.env.Level;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -18,6 +17,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.cli.remote.RestoreCommand;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.SpaceRules;
@@ -103,7 +103,10 @@ class BackupsTest {
         var gateway = new StarlingGrpc.StarlingImplBase() {
             @Override
             public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
-                replies.onNext(ClusterStatus.newBuilder().setLevel(Level.SIX).setClusterId("c").build());
+                replies.onNext(ClusterStatus.newBuilder()
+                        .setLevel(Level.SIX)
+                        .setClusterId("c")
+                        .build());
                 replies.onCompleted();
             }
 

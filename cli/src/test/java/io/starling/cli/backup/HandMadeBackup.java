@@ -1,14 +1,14 @@
 package io.starling.cli.backup;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.nio.file.StandardCopyOption;
+import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
-import io.starling.api.v1.ExportPart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A backup file of given parts. */
 public final class HandMadeBackup {
@@ -26,7 +26,8 @@ public final class HandMadeBackup {
             }
             parts.add(old.build());
         });
-        Files.move(write(file.getParent(), parts.toArray(ExportPart[]::new)), file, StandardCopyOption.REPLACE_EXISTING);
+        Files.move(
+                write(file.getParent(), parts.toArray(ExportPart[]::new)), file, StandardCopyOption.REPLACE_EXISTING);
     }
 
     public static Path write(Path folder, ExportPart... parts) throws IOException {

@@ -1,6 +1,5 @@
 package io.starling.cli.formats;
 
-import io.starling.cli.trace.Tally;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import io.starling.cli.backup.Restore.Cause;
 import io.starling.cli.backup.Restore.LeftOut;
 import io.starling.cli.backup.SavedSpace;
 import io.starling.cli.remote.RestoreCommand;
+import io.starling.cli.trace.Tally;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
 import io.starling.client.Writes;
@@ -169,7 +169,9 @@ class OldBackupsTest {
 
             save(node.client, "later");
             assertThat(restore(last, "earlier")).isZero();
-            assertThat(restore(last, "later")).as("nor does it pass for another fleet's").isOne();
+            assertThat(restore(last, "later"))
+                    .as("nor does it pass for another fleet's")
+                    .isOne();
             assertThat(ids(last.client)).containsExactly("ended");
         }
     }
@@ -195,7 +197,8 @@ class OldBackupsTest {
                 var copy = node.connect("copy")) {
             saveQueue(from, cars(3));
 
-            assertThat(run(copy, "backup", progress -> {})).containsExactly(new LeftOut(Cause.REORDERED_FENCE, "depot"));
+            assertThat(run(copy, "backup", progress -> {}))
+                    .containsExactly(new LeftOut(Cause.REORDERED_FENCE, "depot"));
             assertThat(run(from, "backup", progress -> {})).isEmpty();
         }
     }
@@ -222,8 +225,16 @@ class OldBackupsTest {
     /** As the command of 0.6.0 did. */
     private static void restoreUnnoted(FixtureNode node, String... ids) {
         for (String id : ids) {
-            var object = StoredObject.newBuilder().setId(id).setSeq(1).setPlaced(true).setReported(1);
-            assertThat(node.client.write(Restores.writesOf(object.build()).get(0)).join().isApplied()).isTrue();
+            var object = StoredObject.newBuilder()
+                    .setId(id)
+                    .setSeq(1)
+                    .setPlaced(true)
+                    .setReported(1);
+            assertThat(node.client
+                            .write(Restores.writesOf(object.build()).get(0))
+                            .join()
+                            .isApplied())
+                    .isTrue();
         }
     }
 
@@ -234,7 +245,8 @@ class OldBackupsTest {
     /** In one request, and so in one snapshot. */
     private static void report(StarlingClient client, String... ids) {
         var tally = new Tally(client);
-        tally.write(Stream.of(ids).map(id -> Writes.update(id, 1, 10, 50).build()).toList(), index -> ids[index]);
+        tally.write(
+                Stream.of(ids).map(id -> Writes.update(id, 1, 10, 50).build()).toList(), index -> ids[index]);
         tally.finish();
     }
 
@@ -257,7 +269,8 @@ class OldBackupsTest {
     private List<LeftOut> run(StarlingClient client, String name, Consumer<String> progress) throws IOException {
         Path file = folder.resolve(name);
         SavedSpace saved = SavedSpace.allIn(file).get(SpaceRules.DEFAULT);
-        return Restore.run(client, saved, BackupFile.read(file, part -> {}), Set.of(), progress).leftOut();
+        return Restore.run(client, saved, BackupFile.read(file, part -> {}), Set.of(), progress)
+                .leftOut();
     }
 
     private int restore(FixtureNode node, String file, String... options) {

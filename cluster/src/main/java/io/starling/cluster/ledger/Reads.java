@@ -205,7 +205,10 @@ final class Reads {
             takeObjects(slice, image.keyRuns(), slot -> image.keys(slot, snapshot), wanted);
         } else {
             if (ask.getSlot() == 0) {
-                slice.addAllAncestors(image.ancestors()).addAllFormer(image.formerClusters()).setUnnotedUntil(image.unnotedUntil());
+                slice.addAllAncestors(image.ancestors())
+                        .addAllFormer(image.formerClusters())
+                        .setUnnotedUntil(image.unnotedUntil())
+                        .addAllUnnotedSpaces(image.unnotedSpaces());
             }
             takeObjects(
                     slice,

@@ -1,6 +1,5 @@
 package io.starling.cluster.reads;
 
-import java.util.LongSummaryStatistics;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.ListMultimap;
@@ -25,6 +24,7 @@ import io.starling.model.SpacePrefix;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -60,6 +60,8 @@ final class ExportParts {
 
     /** Over the shards that tell it. */
     private final LongSummaryStatistics unnotedUntil = new LongSummaryStatistics();
+
+    private final Map<Integer, Long> unnotedBySpace = new HashMap<>();
 
     ExportParts(int only, long madeAt) {
         made.put(only, madeAt);
@@ -108,7 +110,8 @@ final class ExportParts {
                     .forEach(each -> origin.addAncestors(each.getElement()));
             former.keySet().forEach(cluster -> origin.addFormer(lostByAnyShard(cluster)));
             if (unnotedUntil.getCount() == Shards.COUNT) {
-                origin.setUnnotedUntil(unnotedUntil.getMax() >= origin.getMade() ? unnotedUntil.getMax() : 0);
+                long ofAll = unnotedUntil.getMax() >= origin.getMade() ? unnotedUntil.getMax() : 0;
+                origin.setUnnotedUntil(Math.max(ofAll, unnotedBySpace.getOrDefault(number, 0L)));
             }
             last.addOrigins(origin);
         });
@@ -133,6 +136,7 @@ final class ExportParts {
         if (slice.hasUnnotedUntil()) {
             unnotedUntil.accept(slice.getUnnotedUntil());
         }
+        slice.getUnnotedSpacesList().forEach(each -> unnotedBySpace.merge(each.getSpace(), each.getUntil(), Math::max));
         slice.getFormerList().forEach(each -> former.put(each.getCluster(), each));
         slice.getAncestorsList()
                 .forEach(each -> ancestors

@@ -7,17 +7,14 @@ import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Space;
-import io.starling.api.v1.StoredVisit;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RestoredQueueTest {
     private final Disaster cluster = new Disaster(1, 3);

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.catalog;
 
-import java.util.List;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.cluster.wire.DeletedSpace;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -54,11 +54,15 @@ public final class Spaces {
 
     /** The same for callers. Where the history has a gap, any space that followed a deleted one may have its name. */
     public List<NumberedSpace> listed() {
-        int firstDeleted = history.isWhole() ? Integer.MAX_VALUE : deletions.keySet().intStream().min().orElse(Integer.MAX_VALUE);
+        int firstDeleted = history.isWhole()
+                ? Integer.MAX_VALUE
+                : deletions.keySet().intStream().min().orElse(Integer.MAX_VALUE);
         return all().stream()
                 .map(each -> each.getNumber() < firstDeleted
                         ? each
-                        : each.toBuilder().setSpace(each.getSpace().toBuilder().setMadeAgain(true)).build())
+                        : each.toBuilder()
+                                .setSpace(each.getSpace().toBuilder().setMadeAgain(true))
+                                .build())
                 .toList();
     }
 

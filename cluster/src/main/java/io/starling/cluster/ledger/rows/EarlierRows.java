@@ -71,6 +71,9 @@ public final class EarlierRows {
     /** A restore's payload, without what its release did not know. That kept such fields in its log, and ignored them. */
     public static StoredObject stored(Row row, byte[] bytes) {
         StoredObject stored = row.payload(bytes, StoredObject.parser());
+        if (!row.follows(RowRule.ORIGINS_OF_EXPIRIES) && stored.getExpiryOriginsCount() > 0) {
+            stored = stored.toBuilder().clearExpiryOrigins().build();
+        }
         if (row.format >= 5) {
             return stored;
         }

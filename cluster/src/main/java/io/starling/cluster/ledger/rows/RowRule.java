@@ -62,7 +62,13 @@ public enum RowRule {
     DELETED_AT_ONCE(6),
 
     /** An object notes the versions that it has had, and a late write changes something only if they prove it the first with its own. */
-    PROVED_FIRST(7);
+    PROVED_FIRST(7),
+
+    /** A restore that names no backup casts doubt only on its own space. */
+    UNNOTED_BY_SPACE(7),
+
+    /** A backup tells where its marks got their expiries, so that no outage passes for a change. */
+    ORIGINS_OF_EXPIRIES(7);
 
     final int since;
 

@@ -50,6 +50,11 @@ final class Join {
         return removal;
     }
 
+    /** See {@link UnnotedRestores}. */
+    boolean mayHaveUnnotedData() {
+        return found != IdIndex.ABSENT && table.unnoted.until(table.spaces.of(found)) > 0;
+    }
+
     /** Whether callers would see a change. */
     boolean shows() {
         return !labels.showsTheSameAs(table.labels(found))

@@ -105,6 +105,7 @@ final class LabelDraft {
         changed.marks.retain(marks.keySet());
         changed.drops.retain(allEnded());
         provenance.ownMarks.retainAll(Sets.union(marks.keySet(), dropped));
+        provenance.expiryOrigins.keySet().removeIf(name -> !marks.containsKey(name) || provenance.isOwn(name));
         provenance.addTo(record);
         changed.addTo(record);
         return LabelSet.of(record.build().toByteString());
@@ -271,6 +272,9 @@ final class LabelDraft {
     void addEndsTo(StoredObject.Builder stored, boolean restored) {
         allEnded().stream().limit(Limits.TAGS).forEach(stored::addEndedMarks);
         stored.addAllEndedFields(droppedFields);
+        for (String name : stored.getMarkExpiresMap().keySet()) {
+            provenance.originOfExpiry(name).ifPresent(origin -> stored.putExpiryOrigins(name, origin));
+        }
         if (restored && !provenance.marked) {
             stored.addAllSources(provenance.sources.backups());
         } else if ((restored && stored.getPlaced())

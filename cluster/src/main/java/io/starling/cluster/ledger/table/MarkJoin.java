@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.starling.api.v1.BackupId;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.catalog.Lineage;
@@ -104,7 +105,7 @@ final class MarkJoin {
                 left.getMarkFieldsList().stream()
                         .collect(Collectors.toMap(MarkField::getName, MarkField::getValue, (one, other) -> other)),
                 stored.getEndedFieldsList());
-        if (from.sources.isEmpty() && table.unnoted.until() > 0) {
+        if (from.sources.isEmpty() && join.mayHaveUnnotedData()) {
             noteUnsure(marks, name -> labels.versionOf(name, join.ofMarks));
             noteUnsure(values, fields::versionOf);
         }
@@ -136,6 +137,7 @@ final class MarkJoin {
         labels.keepTimesOf(fields.names());
         from.marked |= !from.ownMarks.isEmpty() || !from.ownFields.isEmpty() || !from.settled.isEmpty();
         if (standing.isNews()) {
+            noteExpiryOrigins(labels);
             from.sources = from.sources.without(Standing.lineageOf(stored)).with(Standing.sourcesOf(stored));
         }
         save(labels);
@@ -229,12 +231,28 @@ final class MarkJoin {
             if (standing == Standing.LATER && !own && saved > clock.timeAt(table.snapshot)) {
                 labels.add(List.of(name), holder, saved);
             } else if (holder.isEmpty() || Math.max(saved, held) == ObjectState.NEVER) {
-                agree &= saved <= held && held - downSince <= saved;
+                agree &= hasSeenExpiry(name, labels.provenance) || (saved <= held && held - downSince <= saved);
             } else if (standing.isNews()) {
                 labels.renew(List.of(name), saved);
             }
         }
         return agree;
+    }
+
+    /** Whether the backup's expiry was set here, or before a backup that the object has. Only downtime has moved it since. */
+    private boolean hasSeenExpiry(String name, Provenance from) {
+        BackupId origin = stored.getExpiryOriginsMap().get(name);
+        return origin != null && (Lineage.of(stored.getTarget()).covers(origin) || from.sources.covers(origin));
+    }
+
+    /** For the marks that now have the backup's expiry. */
+    private void noteExpiryOrigins(LabelDraft labels) {
+        stored.getMarkExpiresMap().forEach((name, expires) -> {
+            if (labels.holders().containsKey(name) && labels.expiryOf(name) == table.markClock.timeAt(expires)) {
+                labels.provenance.expiryOrigins.compute(
+                        name, (unused, before) -> stored.getExpiryOriginsMap().get(name));
+            }
+        });
     }
 
     /** What was set under a newer report than the backup's is newer, wherever it is from. */

@@ -1,12 +1,16 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.common.collect.Sets;
+import io.starling.api.v1.BackupId;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.cluster.wire.LabelRecord.Claim;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Which of an object's marks are from backups, and which this cluster has written. The objects of one backup all have the same. */
@@ -30,6 +34,9 @@ final class Provenance {
 
     final Set<String> unsureFields;
 
+    /** For the marks whose expiries came to its sources from further backups. */
+    final Map<String, BackupId> expiryOrigins = new TreeMap<>();
+
     /** Whether an object with sources has had a mark here. */
     boolean marked;
 
@@ -44,6 +51,7 @@ final class Provenance {
         ownFields = new TreeSet<>(restored.getOwnFieldsList());
         unsureMarks = new TreeSet<>(restored.getUnsureMarksList());
         unsureFields = new TreeSet<>(restored.getUnsureFieldsList());
+        restored.getExpiryOriginsList().forEach(each -> expiryOrigins.put(each.getName(), each.getBackup()));
         marked = restored.getMarked();
         settled = new ArrayList<>(record.getSettledList());
     }
@@ -54,6 +62,14 @@ final class Provenance {
 
     boolean isOwnField(String name) {
         return sources.isEmpty() || ownFields.contains(name);
+    }
+
+    /** A backup of the cluster that set a mark's expiry, if that is another one and known. */
+    Optional<BackupId> originOfExpiry(String mark) {
+        return isOwn(mark)
+                ? Optional.empty()
+                : Optional.ofNullable(expiryOrigins.getOrDefault(
+                        mark, sources.backups().size() == 1 ? sources.backups().get(0) : null));
     }
 
     boolean hasSettled(String name, String holder) {
@@ -75,6 +91,10 @@ final class Provenance {
                     .addAllUnsureMarks(Sets.intersection(unsureMarks, ownMarks))
                     .addAllUnsureFields(Sets.intersection(unsureFields, ownFields))
                     .setMarked(marked);
+            expiryOrigins.forEach((name, backup) -> record.getRestoredBuilder()
+                    .addExpiryOriginsBuilder()
+                    .setName(name)
+                    .setBackup(backup));
         }
         record.addAllSettled(settled);
     }

@@ -200,7 +200,7 @@ final class Restoration {
 
     private boolean mayPrecedeAnUnnotedBackup(Version held) {
         return !held.equals(Version.NONE)
-                && Math.max(stored.getExported(), record().applied()) < table.unnoted.until()
+                && Math.max(stored.getExported(), record().applied()) < table.unnoted.until(table.spaces.of(found))
                 && record().applied() >= stored.getReported()
                 && new LabelDraft(table.labels(found)).provenance.sources.isEmpty();
     }

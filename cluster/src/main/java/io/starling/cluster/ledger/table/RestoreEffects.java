@@ -40,7 +40,7 @@ final class RestoreEffects {
         }
         boolean losesSources = rank.outdates() > 0 && stored.getSourcesCount() + stored.getPartialSourcesCount() > 0;
         if (losesSources || (!stored.hasKey() && !(stored.hasBackup() && row.follows(RowRule.BACKUPS_JOIN)))) {
-            table.unnoted.add(table.snapshot);
+            table.unnoted.add(row, SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength), table.snapshot);
         }
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());

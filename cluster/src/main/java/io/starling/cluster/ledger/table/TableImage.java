@@ -12,6 +12,7 @@ import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.SpaceAncestors;
+import io.starling.cluster.wire.UnnotedSpace;
 import io.starling.model.Restores;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
@@ -131,6 +132,10 @@ public final class TableImage implements AutoCloseable {
     /** See {@link UnnotedRestores}. */
     public long unnotedUntil() {
         return UnnotedRestores.until(head);
+    }
+
+    public List<UnnotedSpace> unnotedSpaces() {
+        return head.getUnnotedSpacesList();
     }
 
     public List<FormerCluster> formerClusters() {

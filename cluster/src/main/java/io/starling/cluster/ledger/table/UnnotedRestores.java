@@ -3,6 +3,8 @@ package io.starling.cluster.ledger.table;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ImageHead;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Until when a table may have taken in backups without a {@link Provenance}: below level 6, through its own of a lost time, or from a command that names none. Their
@@ -11,6 +13,7 @@ import io.starling.cluster.wire.ImageHead;
 final class UnnotedRestores {
     private boolean noting;
     private long until;
+    private final Map<Integer, Long> bySpace = new TreeMap<>();
 
     /** Comes before each entry. */
     void begin(Row row, Table table) {
@@ -20,11 +23,20 @@ final class UnnotedRestores {
         }
     }
 
-    void add(long snapshot) {
-        until = snapshot;
+    void add(Row row, int space, long snapshot) {
+        if (row.follows(RowRule.UNNOTED_BY_SPACE)) {
+            bySpace.put(space, snapshot);
+        } else {
+            until = snapshot;
+        }
     }
 
-    /** 0 if it has taken in none. */
+    /** 0 if the space has taken in none. */
+    long until(int space) {
+        return Math.max(until, bySpace.getOrDefault(space, 0L));
+    }
+
+    /** What holds for all spaces. */
     long until() {
         return until;
     }
@@ -35,11 +47,14 @@ final class UnnotedRestores {
     }
 
     ImageHead.Builder addTo(ImageHead.Builder head) {
+        bySpace.forEach((space, snapshot) ->
+                head.addUnnotedSpacesBuilder().setSpace(space).setUntil(snapshot));
         return noting ? head.setUnnotedUntil(until) : head;
     }
 
     void load(ImageHead head) {
         noting = head.hasUnnotedUntil();
         until = head.getUnnotedUntil();
+        head.getUnnotedSpacesList().forEach(each -> bySpace.put(each.getSpace(), each.getUntil()));
     }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.wire.CatalogHead;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.NumberedSpace;
 import io.starling.cluster.wire.Step;
@@ -41,19 +40,27 @@ class RemadeSpacesTest {
     }
 
     private List<String> madeAgain() {
-        return new Catalog(catalog.head(), List.of()).spaces.listed().stream()
-                .map(NumberedSpace::getSpace)
-                .filter(Space::getMadeAgain)
-                .map(Space::getName)
-                .toList();
+        return new Catalog(catalog.head(), List.of())
+                .spaces.listed().stream()
+                        .map(NumberedSpace::getSpace)
+                        .filter(Space::getMadeAgain)
+                        .map(Space::getName)
+                        .toList();
     }
 
     private void put(String name, int level) {
-        apply(CommonRow.newBuilder().setPutSpace(Space.newBuilder().setName(name).setSeen(seen(level))), level);
+        apply(
+                CommonRow.newBuilder()
+                        .setPutSpace(Space.newBuilder().setName(name).setSeen(seen(level))),
+                level);
     }
 
     private void delete(String name, int level) {
-        apply(CommonRow.newBuilder().setDeleteSpace(DeleteSpaceRequest.newBuilder().setName(name).setSeen(seen(level))), level);
+        apply(
+                CommonRow.newBuilder()
+                        .setDeleteSpace(
+                                DeleteSpaceRequest.newBuilder().setName(name).setSeen(seen(level))),
+                level);
     }
 
     private long seen(int level) {
@@ -62,7 +69,11 @@ class RemadeSpacesTest {
 
     private void apply(CommonRow.Builder row, int level) {
         snapshot++;
-        catalog.begin(Step.newBuilder().setNumber(snapshot).setSnapshot(snapshot).setLevel(level).build());
+        catalog.begin(Step.newBuilder()
+                .setNumber(snapshot)
+                .setSnapshot(snapshot)
+                .setLevel(level)
+                .build());
         catalog.apply(row.build(), 0);
     }
 }

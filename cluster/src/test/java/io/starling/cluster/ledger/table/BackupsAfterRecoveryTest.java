@@ -7,7 +7,6 @@ import io.starling.cluster.ledger.table.BackedUpTable.Backup;
 import io.starling.model.Restores;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores across a break in a cluster's history. */
 class BackupsAfterRecoveryTest {

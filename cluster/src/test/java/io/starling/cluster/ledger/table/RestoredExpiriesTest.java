@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup has a mark that the table has too, but with another expiry. */
 class RestoredExpiriesTest {
@@ -69,16 +68,48 @@ class RestoredExpiriesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-35: a backup does not say by how much outages have prolonged its marks",
-            withExceptions = AssertionError.class)
     void anOutageOfTheOtherClusterIsNoDispute() {
+        moveOut();
+        outage(second);
+
+        assertThat(first.restore(second.backup())).isEmpty();
+    }
+
+    @Test
+    void norIsTheOutageThatMadeTheFleetMove() {
+        moveOut();
+        outage(first);
+        BackedUpTable.Backup back = second.backup();
+
+        assertThat(first.restore(back)).isEmpty();
+        assertThat(first.restore(back)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "it was shortened on the way: {0}")
+    @ValueSource(booleans = {false, true})
+    void onTheWayBackThroughAThirdClusterOnlyAChangeIsNamed(boolean changed) {
+        var third = new BackedUpTable(first);
+        moveOut();
+        outage(second);
+        if (changed) {
+            second.write(add("", 44));
+        }
+        third.restore(second.backup());
+        third.write(REPORT + 3);
+        outage(third);
+
+        assertThat(first.restore(third.backup())).hasSize(changed ? 1 : 0);
+    }
+
+    private void moveOut() {
         first.write(REPORT + 1, add("", 45));
         second.restore(first.backup());
         second.write(REPORT + 2);
-        second.steps.take(second.steps.after(500).setDownMicros(400).build(), List.of(), List.of());
+    }
 
-        assertThat(first.restore(second.backup())).isEmpty();
+    private static void outage(BackedUpTable table) {
+        table.write();
+        table.steps.take(table.steps.after(500).setDownMicros(400).build(), List.of(), List.of());
     }
 
     private static Map<String, Long> expiries(BackedUpTable table) {
