@@ -193,10 +193,14 @@ paths:
       operationId: changeFences
       summary: Puts and deletes fences. Needs the role write.
       parameters:
-        - name: Starling-Sent
-          in: header
-          description: As for a write. A request that was sent before its space was made is refused.
-          schema: {type: integer, format: int64}
+        - {$ref: "#/components/parameters/Sent"}
+        - name: seen
+          in: query
+          description: >-
+            Any snapshot that the caller read before its first attempt. A request from before its space was made is refused.
+            Once deletions have been forgotten for lack of room, a put from before them is refused too,
+            and one with neither this nor Starling-Sent is invalid.
+          schema: {type: integer, format: int64, minimum: 0}
       requestBody:
         required: true
         content:
@@ -311,13 +315,17 @@ paths:
       summary: Makes a space, or replaces all its limits.
       parameters:
         - {$ref: "#/components/parameters/Seen"}
+        - {$ref: "#/components/parameters/Sent"}
       requestBody:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/SpaceLimits"}
       responses:
         "200": {$ref: "#/components/responses/Space"}
-        "409": {description: "The name has been put or deleted since seen. Or it lacks seen, and its sender has closed the connection."}
+        "409":
+          description: >-
+            The name has been put or deleted since seen or Starling-Sent. Or the call has neither,
+            and would change a space whose name was used before, or its sender has closed the connection.
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: getSpace
@@ -330,7 +338,8 @@ paths:
       summary: Removes a space with all its data.
       parameters:
         - {$ref: "#/components/parameters/Seen"}
-        - {name: made, in: query, description: Only the space that this snapshot made., schema: {$ref: "#/components/schemas/Snapshot"}}
+        - {$ref: "#/components/parameters/Sent"}
+        - {name: made, in: query, description: Only the space that this snapshot made. It will do in place of seen., schema: {$ref: "#/components/schemas/Snapshot"}}
       responses:
         "409": {description: As for a put.}
         "200":
@@ -490,8 +499,13 @@ components:
       in: query
       description: >-
         What the caller read before its first attempt: the version of /v1/spaces or /v1/status, or a snapshot from /v1/sources.
-        The call changes nothing if its subject has changed since. Needs level 6.
+        The call changes nothing if its subject has changed since.
       schema: {type: integer, format: int64, minimum: 0}
+    Sent:
+      name: Starling-Sent
+      in: header
+      description: As for a write. Without seen, it stands for that.
+      schema: {type: integer, format: int64}
   securitySchemes:
     token: {type: http, scheme: bearer}
   requestBodies:

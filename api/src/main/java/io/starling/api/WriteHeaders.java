@@ -25,7 +25,7 @@ public final class WriteHeaders {
     public static final Metadata.Key<String> DIALED =
             Metadata.Key.of("starling-dialed", Metadata.ASCII_STRING_MARSHALLER);
 
-    /** For a change of fences, what {@code WriteRequest.sent} is for writes. It is -1 while the time is not known. */
+    /** For a change of fences or spaces, what {@code WriteRequest.sent} is for writes. It is -1 while the time is not known. */
     public static final Metadata.Key<String> SENT = Metadata.Key.of("starling-sent", Metadata.ASCII_STRING_MARSHALLER);
 
     private WriteHeaders() {}

@@ -41,13 +41,13 @@ public final class FenceGateway implements FencePort {
     }
 
     @Override
-    public void change(List<FenceOp> ops, Consumer<List<FenceResult>> reply) {
+    public void change(List<FenceOp> ops, long seen, Consumer<List<FenceResult>> reply) {
         var results = new FenceResult[ops.size()];
         List<CommonRow> rows = new ArrayList<>();
         var places = new IntArrayList();
         for (int i = 0; i < ops.size(); i++) {
             try {
-                rows.add(row(ops.get(i)));
+                rows.add(row(ops.get(i), seen));
                 places.add(i);
             } catch (BadInput bad) {
                 results[i] = FenceRules.invalid(bad.getMessage());
@@ -178,9 +178,12 @@ public final class FenceGateway implements FencePort {
         return SpacePrefix.name(space, name);
     }
 
-    private CommonRow row(FenceOp op) {
+    private CommonRow row(FenceOp op, long seen) {
         FenceRules.check(op);
         var row = CommonRow.newBuilder();
+        if (op.hasPut() && !op.hasRestore() && reads.env.level().current() >= Level.SEVEN) {
+            row.setPutSeen(seen);
+        }
         String name = own(FenceRules.name(op));
         if (op.hasRestore()) {
             if (reads.env.level().current() < Level.SIX) {

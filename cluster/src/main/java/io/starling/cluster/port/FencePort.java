@@ -18,8 +18,17 @@ import java.util.function.Consumer;
 
 /** A gateway's fences. Any thread may call it, and bad input throws {@link BadInput} there. */
 public interface FencePort {
-    /** Checks the operations on the caller's thread, and replies once, with a result for each. */
-    void change(List<FenceOp> ops, Consumer<List<FenceResult>> reply);
+    /**
+     * Checks the operations on the caller's thread, and replies once, with a result for each.
+     *
+     * @param seen a snapshot from before they were sent, or 0 if their sender has named none
+     */
+    void change(List<FenceOp> ops, long seen, Consumer<List<FenceResult>> reply);
+
+    /** The same for a sender that has named none. */
+    default void change(List<FenceOp> ops, Consumer<List<FenceResult>> reply) {
+        change(ops, 0, reply);
+    }
 
     /** Gives the next fences by name, or with {@code only} just that one. */
     void list(String after, String only, Reply<Page> reply);

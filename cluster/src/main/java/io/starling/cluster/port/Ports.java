@@ -10,15 +10,16 @@ import java.util.function.Consumer;
 /** All that a gateway offers to its public interfaces. Writes, queries and fences reach one space. */
 public record Ports(WritePort writes, QueryPort queries, AdminPort admin, FencePort fences, SpacePort spaces) {
     /** As {@link FencePort#change}, unless the attempt may be meant for a former space of this name. */
-    public void changeFences(List<FenceOp> ops, Stamp stamp, Consumer<List<FenceResult>> reply) {
-        if (writes.mayPrecedeSpace(stamp)) {
+    public void changeFences(List<FenceOp> ops, long seen, Stamp stamp, Consumer<List<FenceResult>> reply) {
+        if (seen != 0 ? seen < writes.made() : writes.mayPrecedeSpace(stamp)) {
             var refusal = FenceResult.newBuilder()
                     .setOutcome(Outcome.REFUSED)
                     .setRetryAfterMs(1)
-                    .setError("This may have been sent before its space was made. Send it again, with a new stamp.");
+                    .setError(
+                            "This may have been sent before its space was made. Send it again, with a new stamp or `seen`.");
             reply.accept(Collections.nCopies(ops.size(), refusal.build()));
         } else {
-            fences.change(ops, reply);
+            fences.change(ops, seen != 0 ? seen : spaces.snapshotAt(stamp), reply);
         }
     }
 }

@@ -23,6 +23,16 @@ public interface SpacePort {
         return 0;
     }
 
+    /** The newest snapshot that an attempt's sender can have seen. 0 without a stamp, and 1 if that does not tell the time. */
+    default long snapshotAt(Stamp stamp) {
+        return 0;
+    }
+
+    /** The {@code seen} of a put or delete: its own, or else what its stamp stands for, or else 0. */
+    default long seen(long own, Stamp stamp) {
+        return own;
+    }
+
     /** Whether it knows of every change to the spaces that has been acknowledged. */
     boolean isCurrent();
 

@@ -74,4 +74,9 @@ public interface WritePort {
     default boolean mayPrecedeSpace(Stamp stamp) {
         return false;
     }
+
+    /** The snapshot that made its space, or 0 for {@code default}. */
+    default long made() {
+        return 0;
+    }
 }

@@ -12,19 +12,24 @@ import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.SpacePort;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.queries.QueryGateway;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.CommonRow;
+import io.starling.cluster.writes.StampClock;
 import io.starling.cluster.writes.WriteRouter;
 import io.starling.model.SpacePrefix;
+import io.starling.model.SpaceRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Hands out the ports of each space, and passes changes of the spaces to the ledger's catalog. */
@@ -66,6 +71,18 @@ public final class SpaceGateway implements SpacePort {
     }
 
     @Override
+    public long snapshotAt(Stamp stamp) {
+        return stamp.sentMs() == 0 ? 0 : sentAt(stamp).orElse(1);
+    }
+
+    @Override
+    public long seen(long own, Stamp stamp) {
+        return own != 0
+                ? own
+                : Math.min(sentAt(stamp).orElse(0), writes.spaces().version());
+    }
+
+    @Override
     public boolean isCurrent() {
         return accounts.isCurrent(writes.nanos());
     }
@@ -83,9 +100,11 @@ public final class SpaceGateway implements SpacePort {
     @Override
     public void put(Space space, Reply<Space> reply, Consumer<String> onInvalid) {
         Space plain = space.toBuilder().clearSeen().clearRequestId().build();
-        long seen = orOwn(space.getSeen());
-        var row = CommonRow.newBuilder()
-                .setPutSpace(seen == 0 ? plain : space.toBuilder().setSeen(seen).build());
+        var row = CommonRow.newBuilder().setPutSpace(space.toBuilder().setSeen(orOwn(space.getSeen())));
+        Predicate<Space> changes = known -> !SpaceRules.limitsOf(known).equals(SpaceRules.limitsOf(space));
+        if (space.getSeen() == 0 && refusesUndated(space.getName(), changes, reply)) {
+            return;
+        }
         change(row, space.getName(), space.getSeen(), reply, result -> {
             if (result.getOutcome() == Outcome.INVALID) {
                 onInvalid.accept(result.getError());
@@ -103,6 +122,9 @@ public final class SpaceGateway implements SpacePort {
     @Override
     public void delete(DeleteSpaceRequest request, Reply<Boolean> reply) {
         var row = CommonRow.newBuilder().setDeleteSpace(request.toBuilder().setSeen(orOwn(request.getSeen())));
+        if (request.getSeen() == 0 && refusesUndated(request.getName(), known -> request.getMade() == 0, reply)) {
+            return;
+        }
         change(
                 row,
                 request.getName(),
@@ -145,11 +167,35 @@ public final class SpaceGateway implements SpacePort {
         return seen != 0 ? seen : writes.spaces().version();
     }
 
-    private void change(CommonRow.Builder row, String name, long seen, Reply<?> reply, Consumer<FenceResult> then) {
-        if (seen != 0 && writes.spaces().version() == 0) {
-            reply.unavailable("This node cannot check `seen` below level 6. Run `starling upgrade`, or leave it out.");
-            return;
+    /** The end of the millisecond in which the attempt was sent, if its stamp is of this cluster's clock. */
+    private OptionalLong sentAt(Stamp stamp) {
+        long now = StampClock.snapshotOf(writes.stampTime(), admin.cluster());
+        return stamp.sentMs() > 0 && writes.stampTime() != 0
+                ? StampClock.snapshotAt(stamp.sentMs(), admin.cluster(), now).stream()
+                        .map(micros -> micros + 999)
+                        .findAny()
+                : OptionalLong.empty();
+    }
+
+    /**
+     * Turns away a call without {@code seen} that would harm a space for whose forerunner it may be meant. Comes after
+     * {@link #orOwn}, so that the ledger turns it away if this list is outdated.
+     */
+    private boolean refusesUndated(String name, Predicate<Space> harms, Reply<?> reply) {
+        boolean refuses = writes.spaces().needsSeen()
+                && accounts.named(name)
+                        .map(Account::describe)
+                        .filter(Space::getMadeAgain)
+                        .filter(harms)
+                        .isPresent();
+        if (refuses) {
+            reply.outdated("The name " + name + " may have been another space's, for which this call may be meant."
+                    + " Read the list of spaces, and call again with its version as `seen`.");
         }
+        return refuses;
+    }
+
+    private void change(CommonRow.Builder row, String name, long seen, Reply<?> reply, Consumer<FenceResult> then) {
         String overtaken =
                 "Another call has put or deleted the space " + name + " meanwhile. Look at it, and call again.";
         writes.commonRows().offer(List.of(row.build()), (result, index) -> {

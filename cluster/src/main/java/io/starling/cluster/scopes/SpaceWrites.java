@@ -50,6 +50,11 @@ final class SpaceWrites implements WritePort {
     }
 
     @Override
+    public long made() {
+        return account.made();
+    }
+
+    @Override
     public Tickets tickets() {
         return router.tickets();
     }

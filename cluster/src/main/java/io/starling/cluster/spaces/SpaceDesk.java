@@ -64,9 +64,14 @@ public final class SpaceDesk {
         });
     }
 
-    /** What a caller has seen who has read this gateway's list. 0 while the cluster cannot check that. Any thread may ask. */
+    /** What a caller has seen who has read this gateway's list. Any thread may ask. */
     public long version() {
-        return env.level().current() >= Level.SIX ? Math.max(1, accounts.version()) : 0;
+        return Math.max(1, accounts.version());
+    }
+
+    /** Whether a call must say when it was meant, to change a space that was made again. Any thread may ask. */
+    public boolean needsSeen() {
+        return env.level().current() >= Level.SEVEN;
     }
 
     public void onView(View view) {

@@ -2,7 +2,6 @@ package io.starling.cluster.spaces;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.SpaceMessage;
@@ -21,7 +20,7 @@ final class SpaceMail {
     }
 
     boolean hasBroker() {
-        return env.level().current() >= Level.SIX && !leader.isEmpty();
+        return !leader.isEmpty();
     }
 
     void toBroker(SpaceMessage.Builder message) {

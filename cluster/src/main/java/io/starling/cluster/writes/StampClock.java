@@ -37,10 +37,15 @@ public final class StampClock {
         return startOf(cluster) + snapshot / 1000;
     }
 
+    /** The other way round, for a reading of this cluster's clock. */
+    public static long snapshotOf(long millis, long cluster) {
+        return Math.max(0, millis - startOf(cluster)) * 1000;
+    }
+
     /** The snapshot time of a reading, unless that is so far from this snapshot that it is of another clock. */
     public static OptionalLong snapshotAt(long millis, long cluster, long near) {
         return Math.abs(millis - millisAt(cluster, near)) < FOREIGN_MS
-                ? OptionalLong.of(Math.max(0, millis - startOf(cluster)) * 1000)
+                ? OptionalLong.of(snapshotOf(millis, cluster))
                 : OptionalLong.empty();
     }
 

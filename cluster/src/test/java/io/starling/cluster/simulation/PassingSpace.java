@@ -8,6 +8,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Stamp;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Assertions;
@@ -33,16 +34,21 @@ final class PassingSpace {
 
     private void act(Ports ports) {
         int kind = random.nextInt(16);
+        long seen = ports.spaces().seen(0, new Stamp(ports.writes().stampTime(), 0));
         if (kind == 0) {
             ports.spaces()
                     .delete(
-                            DeleteSpaceRequest.newBuilder().setName(NAME).build(),
+                            DeleteSpaceRequest.newBuilder()
+                                    .setName(NAME)
+                                    .setSeen(seen)
+                                    .build(),
                             Reply.of(existed -> {}, reason -> {}));
         } else if (kind < 3) {
             Space space = Space.newBuilder()
                     .setName(NAME)
                     .setMaxIds(random.nextInt(20))
                     .setWritesPerSecond(50)
+                    .setSeen(seen)
                     .build();
             ports.spaces().put(space, Reply.of(made -> {}, reason -> {}), Assertions::fail);
         } else if (kind == 3) {

@@ -22,15 +22,17 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.wire.CommonRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A space that is made again under its name is never taken for the former one. */
 class RemadeSpaceTest extends ThreeNodes {
@@ -192,7 +194,7 @@ class RemadeSpaceTest extends ThreeNodes {
         var delete = FenceOp.newBuilder();
         delete.getDeleteBuilder().setName("toll").setVersion(9);
         Function<Stamp, Outcome> attempt = stamp -> nodes.<List<FenceResult>>ask(
-                        reply -> in("c", FLEET).changeFences(List.of(delete.build()), stamp, reply::done))
+                        reply -> in("c", FLEET).changeFences(List.of(delete.build()), 0, stamp, reply::done))
                 .orElseThrow()
                 .get(0)
                 .getOutcome();
@@ -208,10 +210,7 @@ class RemadeSpaceTest extends ThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an assumption: the late copy of a request without a stamp has the bytes of a new one",
-            withExceptions = AssertionError.class)
-    void aLateCopyOfAFenceDoesNotReachTheNextSpace() {
+    void aFenceWithoutAStampGoesToTheSpaceThatHasTheNameWhenItArrives() {
         var put = FenceOp.newBuilder();
         put.getPutBuilder()
                 .setName("toll")
@@ -231,7 +230,37 @@ class RemadeSpaceTest extends ThreeNodes {
         FencePort.Page page = nodes.<FencePort.Page>ask(
                         reply -> in("a", FLEET).fences().list("", "", reply))
                 .orElseThrow();
-        assertThat(page.fences().getFencesList()).isEmpty();
+        assertThat(page.fences().getFencesList()).hasSize(1);
+    }
+
+    @Test
+    void theLedgerIsToldWhenEachPutOfAFenceWasSent() {
+        var put = FenceOp.newBuilder();
+        put.getPutBuilder()
+                .setName("toll")
+                .setVersion(1)
+                .setChannel("tolls")
+                .getCircleBuilder()
+                .setLon(13)
+                .setLat(52)
+                .setMeters(9);
+        long before = nodes.ask(nodes.ports("a").spaces()::list).orElseThrow().getVersion();
+        Set<Long> told = new TreeSet<>();
+        world.network().tap((from, to, message) -> {
+            message.getLedger().getBatches().getBatchesList().stream()
+                    .flatMap(batch -> batch.getCommonList().stream())
+                    .filter(CommonRow::hasPutSeen)
+                    .forEach(row -> told.add(Math.min(row.getPutSeen(), before)));
+            return message;
+        });
+
+        for (Stamp stamp : List.of(
+                Stamp.NONE, Stamp.UNTIMED, new Stamp(in("b", FLEET).writes().stampTime(), 0))) {
+            nodes.<List<FenceResult>>ask(
+                    reply -> in("c", FLEET).changeFences(List.of(put.build()), 0, stamp, reply::done));
+        }
+
+        assertThat(told).containsExactly(0L, 1L, before);
     }
 
     private void remake() {

@@ -55,7 +55,8 @@ class FenceRefusalsTest {
     private static FencePort refusing() {
         var refusal = FenceResult.newBuilder().setOutcome(Outcome.REFUSED).build();
         return Reflection.newProxy(FencePort.class, (port, method, arguments) -> {
-            ((Consumer<Object>) arguments[1]).accept(method.getName().equals("change") ? List.of(refusal) : refusal);
+            ((Consumer<Object>) arguments[arguments.length - 1])
+                    .accept(method.getName().equals("change") ? List.of(refusal) : refusal);
             return port;
         });
     }

@@ -506,6 +506,6 @@ class RealNodeTest {
         List<StoredObject> exported = new ArrayList<>();
         stub.export(ExportRequest.getDefaultInstance())
                 .forEachRemaining(part -> exported.addAll(part.getObjectsList()));
-        assertThat(exported).contains(stored);
+        assertThat(exported).map(each -> each.toBuilder().clearTies().build()).contains(stored);
     }
 }

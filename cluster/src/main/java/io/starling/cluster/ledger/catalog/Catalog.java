@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
     private static final String DELETED_SPACE = "The space has been deleted.";
+    private static final String FORGOTTEN =
+            "The cluster has forgotten some deletions of fences for lack of room, so this put might undo one. ";
+
     /** The fences may weigh as much as so many tables may. */
     private static final int TABLES_OF_WEIGHT = Shards.COUNT / 2;
 
@@ -227,7 +230,7 @@ public final class Catalog {
     }
 
     private static CommonRow bare(CommonRow row) {
-        return row.toBuilder().clearRestore().build();
+        return row.toBuilder().clearRestore().clearPutSeen().build();
     }
 
     /** The outcome of a put or delete that is not the newest of its name, or may not be. */
@@ -275,6 +278,12 @@ public final class Catalog {
         FenceResult.Builder turnedAway = turnAway(row);
         if (turnedAway != null) {
             return turnedAway;
+        } else if (row.hasPutSeen() && row.getPutSeen() < deletions.forgotten()) {
+            return row.getPutSeen() == 0
+                    ? invalid(FORGOTTEN + "Send it with Starling-Sent, or with a recent snapshot as `seen`.")
+                    : outcome(Outcome.REFUSED, 0)
+                            .setRetryAfterMs(1)
+                            .setError(FORGOTTEN + "Send it again, with a new stamp or `seen`.");
         }
         int own = spaces.fences().getOrDefault(SpacePrefix.spaceOf(name), 0);
         if (row.hasPut() && !hasRoom(own, fences.size(), FenceRules.FENCES) && !fences.containsKey(name)) {

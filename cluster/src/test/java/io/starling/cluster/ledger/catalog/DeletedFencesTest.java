@@ -53,6 +53,22 @@ class DeletedFencesTest {
     }
 
     @Test
+    void onceDeletionsAreForgottenAPutMustSayWhenItWasSent() {
+        ride(HOUR / 2);
+        assertThat(apply(put(-1, 1).setPutSeen(0))).isEqualTo(Outcome.APPLIED);
+        ride(HOUR);
+        restart();
+        assertThat(steady.head().getDeletionsForgotten()).isPositive();
+
+        assertThat(apply(put(0, 1).setPutSeen(0))).isEqualTo(Outcome.INVALID);
+        assertThat(apply(put(0, 1).setPutSeen(snapshotAt(0)))).isEqualTo(Outcome.REFUSED);
+        assertThat(apply(put(-1, 1).setPutSeen(0))).isEqualTo(Outcome.DUPLICATE);
+        assertThat(apply(put(0, 1).setPutSeen(snapshotAt(second - HOUR + 1)))).isEqualTo(Outcome.APPLIED);
+        assertThat(apply(put(0, 1).setPutSeen(snapshotAt(second)))).isEqualTo(Outcome.DUPLICATE);
+        assertThat(apply(put(1, 1))).as("a row of level 6").isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void aTableThatIsBehindStillFindsAFenceWhoseDeletionHasLostItsName() {
         for (int ride = 0; ride < 5000; ride++) {
             begin();

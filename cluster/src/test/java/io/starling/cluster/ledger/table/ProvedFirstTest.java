@@ -156,7 +156,7 @@ class ProvedFirstTest {
                             .toBuilder();
             restore.getStoredBuilder()
                     .getTiesBuilder()
-                    .setTrailLow(random.nextLong() & random.nextLong())
+                    .setTrailLow(random.nextLong() << random.nextInt(4))
                     .setTrailHigh(random.nextLong());
             table.apply(List.of(restore.build()));
 

@@ -1,14 +1,17 @@
 package io.starling.server.api.grpc;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.starling.api.WriteHeaders;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Stamp;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.OpenWrites;
@@ -17,6 +20,7 @@ import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +68,16 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         memory = start.budget.open(this);
         workers = start.workers;
         call.setOnReadyThreshold(TRANSPORT_BYTES);
+    }
+
+    /** That of its metadata. Throws {@link BadInput}. */
+    final Stamp stamp() {
+        String sent = Objects.requireNonNullElse(headers.get(WriteHeaders.SENT), "0");
+        Long sentMs = Longs.tryParse(sent);
+        if (sentMs == null) {
+            throw BadInput.of("%s must be whole milliseconds, not %s", WriteHeaders.SENT.name(), BadInput.quote(sent));
+        }
+        return new Stamp(sentMs, 0);
     }
 
     /** Handles one message from the client, on a worker if it is large. {@link BadInput} fails the call. */

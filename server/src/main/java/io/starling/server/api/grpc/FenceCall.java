@@ -1,10 +1,8 @@
 package io.starling.server.api.grpc;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
-import io.starling.api.WriteHeaders;
 import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.FenceEvent;
@@ -19,11 +17,11 @@ import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.WritePort;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
+import io.starling.model.QueryRules;
 import io.starling.server.api.json.ByteBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -38,7 +36,6 @@ final class FenceCall<T> extends SingleCall<T> {
 
     private final FencePort fences;
     private final WritePort writes;
-    private final String sent;
     private final BiConsumer<FenceCall<T>, T> answerer;
     private final AtomicReference<@Nullable Runnable> paused = new AtomicReference<>();
     private volatile Runnable release = () -> {};
@@ -47,7 +44,6 @@ final class FenceCall<T> extends SingleCall<T> {
         super(start);
         this.fences = fences;
         writes = start.ports().writes();
-        sent = Objects.requireNonNullElse(start.headers().get(WriteHeaders.SENT), "0");
         this.answerer = answerer;
     }
 
@@ -60,10 +56,8 @@ final class FenceCall<T> extends SingleCall<T> {
         if (request.getOpsCount() > FenceRules.OPS) {
             throw BadInput.of("the request is over the limit of %d operations; split it", FenceRules.OPS);
         }
-        Long sentMs = Longs.tryParse(sent);
-        if (sentMs == null) {
-            throw BadInput.of("%s must be whole milliseconds, not %s", WriteHeaders.SENT.name(), BadInput.quote(sent));
-        }
+        QueryRules.checkCall(request.getSeen(), "");
+        Stamp stamp = stamp();
         Optional<String> stopped = answerBeforeHangUp(this::drained).stopped();
         if (stopped.isPresent()) {
             fail(Status.UNAVAILABLE, stopped.get());
@@ -71,9 +65,10 @@ final class FenceCall<T> extends SingleCall<T> {
         }
         workers.execute(() -> scope.ports.changeFences(
                 request.getOpsList(),
-                new Stamp(sentMs, 0),
+                request.getSeen(),
+                stamp,
                 results -> last(FenceResults.newBuilder()
-                        .setTime(sentMs == 0 ? 0 : scope.ports.writes().stampTime())
+                        .setTime(stamp.sentMs() == 0 ? 0 : scope.ports.writes().stampTime())
                         .addAllResults(results.stream().map(copies()::allowFor).toList())
                         .build())));
     }

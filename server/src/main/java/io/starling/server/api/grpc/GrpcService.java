@@ -225,13 +225,18 @@ public final class GrpcService {
 
     private void putSpace(Space space, Call<?> call) {
         SpaceRules.check(space);
+        long seen = ports.spaces().seen(space.getSeen(), call.stamp());
         ports.spaces()
-                .put(space, call.reply(made -> answer(call, made)), error -> call.fail(Status.INVALID_ARGUMENT, error));
+                .put(
+                        space.toBuilder().setSeen(seen).build(),
+                        call.reply(made -> answer(call, made)),
+                        error -> call.fail(Status.INVALID_ARGUMENT, error));
     }
 
     private void deleteSpace(DeleteSpaceRequest request, Call<?> call) {
         SpaceRules.check(request);
-        ports.spaces().delete(request, call.reply(existed -> {
+        long seen = ports.spaces().seen(request.getSeen(), call.stamp());
+        ports.spaces().delete(request.toBuilder().setSeen(seen).build(), call.reply(existed -> {
             if (existed) {
                 answer(call, DeleteSpaceReply.getDefaultInstance());
             } else {

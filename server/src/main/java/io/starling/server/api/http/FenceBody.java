@@ -14,6 +14,7 @@ import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.FenceJson;
 import io.starling.server.api.json.FenceReader;
@@ -33,6 +34,7 @@ final class FenceBody implements Body, Lines.Taker {
     private static final int LINE_OVERHEAD_BYTES = 128;
 
     private final Exchange exchange;
+    private final long seen;
     private final Stamp stamp;
     private final LineSplitter splitter;
     private final Budget disk;
@@ -46,6 +48,7 @@ final class FenceBody implements Body, Lines.Taker {
 
     FenceBody(Exchange exchange, Budget disk) {
         this.exchange = exchange;
+        seen = UrlParameters.whole(exchange.request, UrlParameters.SEEN);
         stamp = StampHeaders.read(exchange.request.headers());
         this.disk = disk;
         splitter = new LineSplitter(
@@ -115,7 +118,8 @@ final class FenceBody implements Body, Lines.Taker {
             List<FenceOp> ops = batch.stream()
                     .flatMap(line -> line instanceof Line.Fencing good ? Stream.of(good.op()) : Stream.empty())
                     .toList();
-            exchange.ports().changeFences(ops, stamp, results -> exchange.run(() -> onResults(results.iterator())));
+            exchange.ports()
+                    .changeFences(ops, seen, stamp, results -> exchange.run(() -> onResults(results.iterator())));
         } else if (!sent && ended) {
             if (spool != null) {
                 spool.pump();

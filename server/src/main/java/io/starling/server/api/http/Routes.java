@@ -198,7 +198,11 @@ final class Routes {
                         UrlParameters.SEEN);
             case "/v1/fences" ->
                 posted
-                        ? new Route(POST, Role.WRITE, asked -> asked.readWrites(new FenceBody(asked, spool)))
+                        ? new Route(
+                                POST,
+                                Role.WRITE,
+                                asked -> asked.readWrites(new FenceBody(asked, spool)),
+                                UrlParameters.SEEN)
                         : new Route(GET, Role.READ, asked -> FenceCalls.list(asked, ""));
             case "/v1/events" -> new Route(GET, Role.READ, FenceCalls::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
             case "/v1/forwarders" ->

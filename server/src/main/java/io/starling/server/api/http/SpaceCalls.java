@@ -53,7 +53,7 @@ final class SpaceCalls {
     private static void put(Exchange exchange, String name) {
         exchange.read(new WholeBody(exchange, json -> {
             Space space = SpaceReader.parse(name, json).toBuilder()
-                    .setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN))
+                    .setSeen(seenBy(exchange))
                     .setRequestId(Repeats.idOf(exchange.request))
                     .build();
             SpaceRules.check(space);
@@ -75,7 +75,7 @@ final class SpaceCalls {
         var request = DeleteSpaceRequest.newBuilder()
                 .setName(name)
                 .setMade(UrlParameters.whole(exchange.request, MADE))
-                .setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN))
+                .setSeen(seenBy(exchange))
                 .setRequestId(Repeats.idOf(exchange.request))
                 .build();
         SpaceRules.check(request);
@@ -88,6 +88,14 @@ final class SpaceCalls {
                     }
                     exchange.response.end("{\"deleted\":true}\n".getBytes(StandardCharsets.UTF_8));
                 })));
+    }
+
+    private static long seenBy(Exchange exchange) {
+        return exchange.ports()
+                .spaces()
+                .seen(
+                        UrlParameters.whole(exchange.request, UrlParameters.SEEN),
+                        StampHeaders.read(exchange.request.headers()));
     }
 
     private static void answer(Exchange exchange, Message message) throws IOException {
