@@ -73,7 +73,7 @@ final class Effects {
     }
 
     private void change(Table table, int slot, Row row, byte[] bytes) {
-        if (slot != IdIndex.ABSENT && !row.follows(RowRule.PROVED_FIRST)) {
+        if (slot != IdIndex.ABSENT && row.op != Write.Op.MARK_VALUE && !row.follows(RowRule.PROVED_FIRST)) {
             table.versions.forgetUsed(slot);
         }
         switch (row.op) {

@@ -2,63 +2,84 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImagePage;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/** The {@link Trail} of each slot's {@link UsedVersions}. A fleet that never skips a seq needs one bit an object, and any other 16 bytes. */
+/**
+ * The {@link Trail} of each slot's {@link UsedVersions}. A fleet that never skips a seq needs one bit an object, and any other
+ * 16 bytes. A fleet that counts by the clock changes one with each report, so unlike in a {@link SlotColumn} the chunks are large,
+ * and their heads stay in the cache.
+ */
 final class Trails {
-    /** The two halves of a slot lie side by side, so that a report reads one line of memory. */
-    private SlotColumn halves = new SlotColumn();
+    private static final int CHUNK_SLOTS = 8 * Pages.PAGE_SLOTS;
+    private static final long[] NO_HALVES = {};
 
-    /** The slots whose trail is {@link UsedVersions#NOTHING_EARLIER}. Their halves are 0. */
+    /** Each has the low and the high half of its slots, up to the last page that needs them. */
+    private long[][] chunks = {};
+
+    /** The chunks that no frozen copy shares, and that may therefore change in place. */
+    private final BitSet own = new BitSet(0);
+
+    /** The slots whose trail is {@link UsedVersions#NOTHING_EARLIER}. It counts only while their halves are 0. */
     private BitSet bare = new BitSet(0);
 
-    long low(int slot) {
-        return bare.get(slot) ? UsedVersions.NOTHING_EARLIER : halves.get(2 * slot);
+    private long bytes;
+
+    /** Fills the trail with the slot's, and returns it. */
+    Trail get(int slot, Trail into) {
+        long[] chunk = chunkOf(slot);
+        int at = at(slot);
+        return at < chunk.length && chunk[at] != 0
+                ? into.set(chunk[at], chunk[at + 1])
+                : into.set(bare.get(slot) ? UsedVersions.NOTHING_EARLIER : 0, 0);
     }
 
-    long high(int slot) {
-        return halves.get(2 * slot + 1);
-    }
-
+    /** One whose low half is 0 has no number. */
     void set(int slot, long low, long high) {
-        boolean isBare = low == UsedVersions.NOTHING_EARLIER && high == 0;
-        if (isBare != bare.get(slot)) {
-            bare.flip(slot);
+        if (low != 0 && (low != UsedVersions.NOTHING_EARLIER || high != 0)) {
+            put(slot, low, high);
+            return;
         }
-        halves.set(2 * slot, isBare ? 0 : low);
-        halves.set(2 * slot + 1, high);
-    }
-
-    boolean takesPages() {
-        return halves.bytes() > 0;
+        bare.set(slot, low != 0);
+        long[] chunk = chunkOf(slot);
+        if (at(slot) < chunk.length && chunk[at(slot)] != 0) {
+            put(slot, 0, 0);
+            if (Arrays.stream(chunkOf(slot)).allMatch(half -> half == 0)) {
+                replace(slot / CHUNK_SLOTS, NO_HALVES);
+            }
+        }
     }
 
     /** Fetches these slots' trails into the cache. */
     int touch(int[] slots, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += halves.get(2 * slots[i]);
+            long[] chunk = chunkOf(slots[i]);
+            sum += at(slots[i]) < chunk.length ? chunk[at(slots[i])] : 0;
         }
         return (int) sum;
     }
 
     long bytes() {
-        return halves.bytes();
+        return bytes;
     }
 
+    /** The trails as they are now. The two share each chunk until it next changes. */
     Trails frozen() {
         var copy = new Trails();
-        copy.halves = halves.frozen();
+        copy.chunks = chunks.clone();
         copy.bare = (BitSet) bare.clone();
+        own.clear();
         return copy;
     }
 
     void save(int page, ImagePage.Builder into) {
         int from = page * Pages.PAGE_SLOTS;
-        if (IntStream.range(from, from + Pages.PAGE_SLOTS).anyMatch(slot -> (low(slot) | high(slot)) != 0)) {
+        var trail = new Trail();
+        if (IntStream.range(from, from + Pages.PAGE_SLOTS).anyMatch(slot -> get(slot, trail).low != 0)) {
             for (int slot = from; slot < from + Pages.PAGE_SLOTS; slot++) {
-                into.addTrails(low(slot)).addTrails(high(slot));
+                into.addTrails(get(slot, trail).low).addTrails(trail.high);
             }
         }
     }
@@ -69,5 +90,36 @@ final class Trails {
         for (int half = 0; half < count; half += 2) {
             set(page * Pages.PAGE_SLOTS + half / 2, saved.getTrails(half), saved.getTrails(half + 1));
         }
+    }
+
+    private void put(int slot, long low, long high) {
+        int number = slot / CHUNK_SLOTS;
+        long[] chunk = chunkOf(slot);
+        if (at(slot) >= chunk.length || !own.get(number)) {
+            int throughItsPage = at(slot | (Pages.PAGE_SLOTS - 1)) + 2;
+            chunk = Arrays.copyOf(chunk, Math.max(chunk.length, throughItsPage));
+            replace(number, chunk);
+        }
+        chunk[at(slot)] = low;
+        chunk[at(slot) + 1] = high;
+    }
+
+    private void replace(int number, long[] chunk) {
+        if (number >= chunks.length) {
+            int known = chunks.length;
+            chunks = Arrays.copyOf(chunks, number + 1);
+            Arrays.fill(chunks, known, chunks.length, NO_HALVES);
+        }
+        bytes += (long) Long.BYTES * (chunk.length - chunks[number].length);
+        chunks[number] = chunk;
+        own.set(number);
+    }
+
+    private long[] chunkOf(int slot) {
+        return slot / CHUNK_SLOTS < chunks.length ? chunks[slot / CHUNK_SLOTS] : NO_HALVES;
+    }
+
+    private static int at(int slot) {
+        return slot % CHUNK_SLOTS * 2;
     }
 }

@@ -54,7 +54,7 @@ final class Versions {
     final TableTies ties;
     final Trails trails;
 
-    /** Refilled for each report that skips a seq. */
+    /** Refilled for each use. */
     private final Trail trail = new Trail();
 
     /**
@@ -173,7 +173,7 @@ final class Versions {
         ObjectRecord record = records.apply(found);
         return UsedVersions.read(
                 new UsedVersions.Run(record.epoch(), firstInARow(found, record.page, record.at), record.seq()),
-                trail.set(trails.low(found), trails.high(found)));
+                trails.get(found, trail));
     }
 
     /** As {@link #set}. The newest of them is that of the stored report or removal, if there is one. */
@@ -197,7 +197,8 @@ final class Versions {
     /** Of all that {@link #used} follows from, besides the record's version. */
     long hashOfUsed(int slot) {
         ObjectRecord record = records.apply(slot);
-        return HashCommon.mix(HashCommon.mix(trails.low(slot)) + trails.high(slot))
+        trails.get(slot, trail);
+        return HashCommon.mix(HashCommon.mix(trail.low) + trail.high)
                 + firstInARow(slot, record.page, record.at);
     }
 
@@ -243,7 +244,7 @@ final class Versions {
         if (last < 0) {
             trail.set(UsedVersions.NOTHING_EARLIER, 0);
         } else {
-            trail.set(trails.low(slot), trails.high(slot));
+            trails.get(slot, trail);
             UsedVersions.push(
                     trail, ObjectRecord.epoch(page, at), firstInARow(slot, page, at), last, row.epoch, row.seq);
         }
@@ -321,8 +322,8 @@ final class Versions {
         if (records.apply(slot).isBehind(ObjectRecord.IN_A_ROW)) {
             stored.getTiesBuilder().setInARowFrom(columns[ROW_AFTER_COLUMN].get(slot) + 1);
         }
-        if ((trails.low(slot) | trails.high(slot)) != 0) {
-            stored.getTiesBuilder().setTrailLow(trails.low(slot)).setTrailHigh(trails.high(slot));
+        if (trails.get(slot, trail).low != 0) {
+            stored.getTiesBuilder().setTrailLow(trail.low).setTrailHigh(trail.high);
         }
     }
 
