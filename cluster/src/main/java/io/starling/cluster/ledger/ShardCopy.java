@@ -103,7 +103,7 @@ final class ShardCopy {
         snapshot = next.getSnapshot();
         table.reach(snapshot, applier.watcher);
         table.fences.beforeRows(step, known.hasCommonRows(), known.growthLimit());
-        table.spaces.beforeRows(catalog.spaces, step, known.hasCommonRows(), snapshot, applier);
+        table.spaces.beforeRows(catalog.spaces, next, known.hasCommonRows(), applier);
         int rows = applier.apply(table, new OwnEntries(shard, known.batches, onRows), snapshot);
         EventRecord events = table.fences.afterRows();
         if (events != null) {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * slots. Only if the two agree does the entry apply. So nothing rests on what a gateway remembers.
  *
  * <p>From level 6 the entry also fails if the shard has forgotten any id that reported since the batch's oldest handle was
- * confirmed. So no forgotten id's handle passes, even if two prints collide.
+ * confirmed. So no forgotten id's handle passes, even if two prints collide. From level 7 the same holds for the ids of a deleted space.
  */
 public final class Handles {
     /** No gateway uses a handle that has not been confirmed for so long. */

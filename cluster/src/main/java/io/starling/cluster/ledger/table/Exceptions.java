@@ -46,7 +46,7 @@ final class Exceptions {
     /** Returns what the entry's gateway must be told, which is usually nothing, and starts the next entry. */
     @Nullable
     ShardExceptions take(Table table) {
-        long forgotten = table.horizon.goneBy();
+        long forgotten = table.freedThrough();
         forgotten = forgotten > table.snapshot - Handles.LIFE_MICROS ? forgotten : 0;
         if (size == 0 && handleBytes == 0 && forgotten == 0) {
             return null;

@@ -49,7 +49,7 @@ final class RowGroup {
         if (table.versions.hasTagsBehind()) {
             sum += table.versions.touchTags(numbers, findLeavingTags(table, count));
         }
-        if (table.versions.trails.takesPages()) {
+        if (table.versions.trails.bytes() > 0) {
             sum += table.versions.trails.touch(numbers, findSkipping(table, count));
         }
         if (sheet.uses(Columns.LIST) && table.labelSets.areMany()) {
@@ -79,7 +79,7 @@ final class RowGroup {
                 any = true;
             }
         }
-        return check == expected && !(any && (table.horizon.goneBy() >= legend.confirmedSince() || forgets(from, to)));
+        return check == expected && !(any && (table.freedThrough() >= legend.confirmedSince() || forgets(from, to)));
     }
 
     private boolean forgets(int from, int to) {

@@ -231,6 +231,11 @@ public final class Table implements ShardWatcher.Contents {
         }
     }
 
+    /** No id whose slot it has freed reported after this snapshot. */
+    long freedThrough() {
+        return Math.max(horizon.goneBy(), spaces.clearedThrough);
+    }
+
     int key(int slot) {
         return slot * Shards.COUNT + shard;
     }

@@ -71,6 +71,7 @@ public final class TableImage implements AutoCloseable {
                 .setClonedFrom(table.clonedFrom)
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
+                .setClearedThrough(table.spaces.clearedThrough)
                 .setKeyTime(table.keys.clock.save())
                 .setParts(labelParts + pageParts + keys.size() + forgotten.size() + fences.pageCount())
                 .addAllLost(table.losses.all)
@@ -247,6 +248,7 @@ public final class TableImage implements AutoCloseable {
         table.clonedFrom = head.getClonedFrom();
         table.slots = head.getSlots();
         table.sweepSlot = head.getSweepSlot();
+        table.spaces.clearedThrough = head.getClearedThrough();
         Malformed.unless(table.applied >= 0 && table.slots >= 0 && table.sweepSlot >= 0, "the head is out of range");
         Malformed.unless(
                 pages.size() == (table.slots + Pages.PAGE_SLOTS - 1L) / Pages.PAGE_SLOTS

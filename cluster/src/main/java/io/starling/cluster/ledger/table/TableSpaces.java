@@ -1,11 +1,13 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.catalog.Spaces;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ShardIds;
 import io.starling.cluster.wire.SpaceAncestors;
+import io.starling.cluster.wire.Step;
 import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -17,7 +19,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Counts a table's ids by space, and clears away those of deleted spaces. Images hold only its ancestors: the counts follow from the
+ * Counts a table's ids by space, and clears away those of deleted spaces. Images hold no counts: those follow from the
  * ids, and the step's number says which slots are swept.
  */
 public final class TableSpaces {
@@ -35,6 +37,9 @@ public final class TableSpaces {
     /** By space, the backups that have been restored in full. */
     private final Map<Integer, Lineage> ancestors = new TreeMap<>();
 
+    /** No id that it has cleared away from level 7 on reported after this snapshot. Older handles may stand for one. */
+    long clearedThrough;
+
     private Spaces catalog = new Spaces();
     private long step;
     private long changedAt;
@@ -45,17 +50,17 @@ public final class TableSpaces {
     }
 
     /** Comes before the rows of each step, also in a replay. The catalog has applied the step's common rows. */
-    public void beforeRows(Spaces spaces, long next, boolean hasCommonRows, long snapshot, Applier applier) {
+    public void beforeRows(Spaces spaces, Step next, boolean hasCommonRows, Applier applier) {
         catalog = spaces;
-        step = next;
+        step = next.getNumber();
         if (mayHaveDeleted || hasCommonRows) {
-            mayHaveDeleted = ids.keySet().intStream().anyMatch(space -> spaces.isDeletedBy(space, next));
+            mayHaveDeleted = ids.keySet().intStream().anyMatch(space -> spaces.isDeletedBy(space, step));
         }
         if (mayHaveDeleted) {
             int from = (int) (step % ((table.slots - 1) / SLOTS_PER_STEP + 1)) * SLOTS_PER_STEP;
             for (int slot = from; slot < Math.min(table.slots, from + SLOTS_PER_STEP); slot++) {
                 if (spaces.isDeletedBy(of(slot), step)) {
-                    sweep(slot, snapshot, applier);
+                    sweep(slot, next, applier);
                 }
             }
         }
@@ -135,13 +140,17 @@ public final class TableSpaces {
     }
 
     /** A slot is freed only long after its object has left the results, which name it by that slot. */
-    private void sweep(int slot, long snapshot, Applier applier) {
+    private void sweep(int slot, Step next, Applier applier) {
+        long snapshot = next.getSnapshot();
         ObjectRecord record = table.pages.record(slot);
         if (record.state() != ObjectRecord.REMOVED) {
             table.snapshot = snapshot;
             applier.erase(table, slot);
         } else if (record.applied() < snapshot - GONE_MICROS && !table.fences.isVisiting(slot)) {
             table.snapshot = snapshot;
+            if (next.getLevel() >= Level.SEVEN) {
+                clearedThrough = Math.max(clearedThrough, record.applied());
+            }
             table.setLabels(slot, LabelSet.EMPTY);
             table.free(slot);
         }

@@ -198,8 +198,7 @@ final class Versions {
     long hashOfUsed(int slot) {
         ObjectRecord record = records.apply(slot);
         trails.get(slot, trail);
-        return HashCommon.mix(HashCommon.mix(trail.low) + trail.high)
-                + firstInARow(slot, record.page, record.at);
+        return HashCommon.mix(HashCommon.mix(trail.low) + trail.high) + firstInARow(slot, record.page, record.at);
     }
 
     private long firstInARow(int slot, byte[] page, int at) {

@@ -12,14 +12,19 @@ import io.starling.api.Bytes;
 import io.starling.api.Cursor;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.ledger.rows.SecretHash;
+import io.starling.cluster.wire.CommonRow;
+import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandlesTest {
@@ -131,6 +137,35 @@ class HandlesTest {
                 .containsOnly(REFUSED);
     }
 
+    /** The entry has the check that the slot's new id gives, as if the prints of the two ids collided. */
+    @ParameterizedTest
+    @CsvSource({"6, APPLIED", "7, REFUSED"})
+    void noHandleFromBeforeASpaceWasDeletedPassesWhateverItsCheck(int level, Outcome expected) {
+        var catalog = new Catalog();
+        takeStep(
+                catalog,
+                level,
+                CommonRow.newBuilder().setPutSpace(Space.newBuilder().setName("gone")));
+        Sheet ofSpace = TestTable.rows(writes(report("a", 1)));
+        byte[] id = {(byte) 255, 0, 0, 1, 'a'};
+        ofSpace.setText(Columns.ID, 0, id, 0, id.length);
+        table.apply(writes(report("a", 1)), TestEntries.encode(ofSpace, SEED));
+        long confirmed = table.snapshot;
+        takeStep(
+                catalog,
+                level,
+                CommonRow.newBuilder()
+                        .setDeleteSpace(DeleteSpaceRequest.newBuilder().setName("gone")));
+        table.snapshot += 100 * SECOND;
+        takeStep(catalog, level, CommonRow.newBuilder());
+        table.write(report("b", 1));
+        table.reload();
+        assertThat(slotOf("b")).isZero();
+
+        assertThat(byHandle(report("b", 2), confirmed).outcome()).isEqualTo(expected);
+        assertThat(byHandle(report("b", 3), table.snapshot).outcome()).isEqualTo(APPLIED);
+    }
+
     @Test
     void noRowOfAnEntryThatCannotBeReadPassesForApplied() {
         List<Write> writes = writes(report("a", 1), report("b", 1), report("c", 1));
@@ -154,6 +189,24 @@ class HandlesTest {
             check = Handles.extend(check, new SecretHash(SEED).longOf(id.getBytes(UTF_8), 0, id.length()));
         }
         assertThat(check).isEqualTo(0x57473BEC83D1DB53L);
+    }
+
+    private void takeStep(Catalog catalog, int level, CommonRow.Builder row) {
+        Step step = Step.newBuilder()
+                .setNumber(catalog.step() + 1)
+                .setSnapshot(++table.snapshot)
+                .setLevel(level)
+                .build();
+        catalog.begin(step);
+        catalog.apply(row.build(), GrowthLimit.ANY);
+        table.table.spaces.beforeRows(catalog.spaces, step, true, new Applier(null));
+    }
+
+    private Result byHandle(String report, long confirmed) {
+        Sheet sheet = TestTable.rows(writes(report));
+        sheet.set(Columns.HANDLE, 0, 0);
+        return table.apply(writes(report), TestEntries.encode(sheet, SEED, confirmed))
+                .get(0);
     }
 
     private void goAway(String... ids) {

@@ -41,6 +41,11 @@ final class TestEntries implements Entries {
 
     /** An entry of these rows. Those that have a handle lose their id, and count towards the check with it. */
     static ByteString encode(Sheet sheet, long seed) {
+        return encode(sheet, seed, Long.MAX_VALUE);
+    }
+
+    /** The same, with the snapshot since which all its handles have been confirmed. */
+    static ByteString encode(Sheet sheet, long seed, long confirmedSince) {
         long check = 0;
         for (int row = 0; row < sheet.rows(); row++) {
             long id = sheet.get(Columns.ID, row);
@@ -56,6 +61,7 @@ final class TestEntries implements Entries {
                 ? whole
                 : ByteString.copyFrom(whole.substring(0, writer.legendBytes())
                         .concat(word(seed))
+                        .concat(word(confirmedSince))
                         .concat(whole.substring(writer.legendBytes()))
                         .concat(word(check))
                         .toByteArray());
@@ -100,7 +106,7 @@ final class TestEntries implements Entries {
     private static int legendBytes(byte[] entry) {
         try {
             Cursor in = new Cursor().open(entry, 0, entry.length);
-            in.skip(Legend.read(in, BatchLegend.COLUMNS).has(Columns.HANDLE) ? Long.BYTES : 0);
+            in.skip(Legend.read(in, BatchLegend.COLUMNS).has(Columns.HANDLE) ? 2 * Long.BYTES : 0);
             return in.hasMore() ? in.position() : 0;
         } catch (Cursor.Broken broken) {
             return 0;
