@@ -1,5 +1,8 @@
 package io.starling.model;
 
+import java.util.Collection;
+import java.util.Set;
+import java.util.TreeSet;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
@@ -16,7 +19,7 @@ public final class Restores {
     /** An object tells so many versions apart under which it has turned a write away. This is part of the disk format. */
     public static final int MOST_TIES = 128;
 
-    /** With the longest names, they take about a third of what a write may. */
+    /** With the longest names and as many ended ones, they take about two thirds of what a write may. */
     private static final int VISITS_PER_WRITE = 2048;
 
     private Restores() {}
@@ -24,20 +27,35 @@ public final class Restores {
     /** The writes that put an object back, in their order. It takes several if it has very many visits. */
     public static List<Write> writesOf(StoredObject stored) {
         List<Write> writes = new ArrayList<>();
-        int visits = stored.getVisitsCount();
+        int visits = Math.max(stored.getVisitsCount(), stored.getEndedVisitsCount());
         for (int from = 0; from == 0 || from < visits; from += VISITS_PER_WRITE) {
-            int to = Math.min(visits, from + VISITS_PER_WRITE);
             writes.add(Write.newBuilder()
                     .setOp(Write.Op.RESTORE)
                     .setId(stored.getId())
                     .setStored(stored.toBuilder()
                             .clearVisits()
-                            .addAllVisits(stored.getVisitsList().subList(from, to))
+                            .addAllVisits(share(stored.getVisitsList(), from))
+                            .clearEndedVisits()
+                            .addAllEndedVisits(share(stored.getEndedVisitsList(), from))
                             .setEarlierVisits(from > 0)
-                            .setLaterVisits(to < visits))
+                            .setLaterVisits(from + VISITS_PER_WRITE < visits))
                     .build());
         }
         return writes;
+    }
+
+    private static <T> List<T> share(List<T> all, int from) {
+        return all.subList(Math.min(all.size(), from), Math.min(all.size(), from + VISITS_PER_WRITE));
+    }
+
+    /** Takes the fences that the object visits in the target, of those that its backup has too. */
+    public static StoredObject withEndedVisits(StoredObject stored, Collection<String> visited) {
+        if (visited.isEmpty()) {
+            return stored;
+        }
+        Set<String> ended = new TreeSet<>(visited);
+        stored.getVisitsList().forEach(visit -> ended.remove(visit.getFence()));
+        return stored.toBuilder().addAllEndedVisits(ended).build();
     }
 
     /** The object with no mark or field that is newer than its report. Release 0.6.0 could store and export such. */

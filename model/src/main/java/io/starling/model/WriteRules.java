@@ -284,6 +284,7 @@ public final class WriteRules {
             FenceRules.checkName("stored.visits.fence", visit.getFence());
             checkCount("stored.visits.snapshot", visit.getSnapshot());
         }
+        stored.getEndedVisitsList().forEach(fence -> FenceRules.checkName("stored.endedVisits", fence));
         checkLabels("stored.tags", stored.getTagsList());
         checkLabels("stored.marks", stored.getMarksList());
         stored.getMarkExpiresMap().forEach((mark, expires) -> {

@@ -185,6 +185,7 @@ public final class Restore {
         boolean beforeRecovery = standing == Outcome.DUPLICATE && !target.wrote(saved.id);
         // Fences come first, so that the objects' visits find them.
         FenceLoad fences = writeFences(standing, progress);
+        var ended = new EndedVisits(client, saved);
         var objects = new Tally(client, false);
         var others = new Tally(client, false);
         saved.parts.read(part -> {
@@ -194,7 +195,7 @@ public final class Restore {
             write(
                     objects,
                     part.getObjectsList().stream()
-                            .map(saved.firstShards::fillIn)
+                            .map(saved.firstShards::fillIn).map(ended::addTo)
                             .map(this::withOrigin)
                             .toList());
             write(

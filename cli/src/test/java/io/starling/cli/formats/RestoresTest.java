@@ -1,5 +1,6 @@
 package io.starling.cli.formats;
 
+import io.starling.api.v1.StoredVisit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -307,6 +308,31 @@ class RestoresTest {
             assertThat(node.client.spaces().list().join())
                     .extracting(Space::getMaxIds)
                     .contains(2000L);
+        }
+    }
+
+    @Test
+    void aLaterBackupEndsAWaitAtAFenceThatBothClustersHavePut() throws Exception {
+        Fence rank = TOLL.toBuilder().setLeaveAfterSeconds(3600).build();
+        Fence other = rank.toBuilder().setName("other").build();
+        Path file = folder.resolve("backup");
+        try (var first = new FixtureNode(folder.resolve("first"));
+                var second = new FixtureNode(folder.resolve("second"))) {
+            List.of(rank, other).forEach(fence -> first.client.fences().put(fence).join());
+            List.of(rank, other.toBuilder().setChannel("own").build()).forEach(fence -> second.client.fences().put(fence).join());
+            first.client.write(Writes.update("taxi", 1, 10, 50).build()).join();
+            Backups.save(first.client, file, progress -> {});
+            restore(second, file);
+            first.client.write(Writes.remove("taxi", 2).build()).join();
+            first.client.write(Writes.update("taxi", 3, 11, 51).build()).join();
+            Backups.save(first.client, file, progress -> {});
+
+            restore(second, file);
+
+            assertThat(second.export().getObjects(0).getVisitsList())
+                    .as("the backup cannot speak for a fence that it has in another form")
+                    .extracting(StoredVisit::getFence)
+                    .containsExactly("other");
         }
     }
 

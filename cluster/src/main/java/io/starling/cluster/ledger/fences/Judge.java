@@ -514,13 +514,25 @@ final class Judge {
     void endWaits(LongSet visitedThen, long exported, boolean own) {
         for (int visit = visits.first(object.slot), next; visit != Visits.NONE; visit = next) {
             next = visits.next(visit);
-            if ((visits.has(visit, Visits.LEAVING) || !object.isPresent(snapshot))
-                    && visits.snapshot(visit) < exported
+            if (isWaitOfVisitBefore(visit, exported)
                     && (own || editionOf(visit).isKnownToBackups(visits.snapshot(visit)))
                     && !visitedThen.contains(visits.fence(visit))) {
                 leave(visit, editionOf(visit), Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
             }
         }
+    }
+
+    /** The same for one fence, which the backup has without a visit. */
+    void endWait(Edition edition, long exported) {
+        meter.add(1);
+        int visit = visits.find(object.slot, edition.fence);
+        if (visit != Visits.NONE && isWaitOfVisitBefore(visit, exported)) {
+            leave(visit, edition, Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
+        }
+    }
+
+    private boolean isWaitOfVisitBefore(int visit, long exported) {
+        return (visits.has(visit, Visits.LEAVING) || !object.isPresent(snapshot)) && visits.snapshot(visit) < exported;
     }
 
     /** Begins a visit from a backup with an event, if it holds and the object lacks it. Returns whether it did. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.fences;
 
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
@@ -379,9 +380,8 @@ public final class TableFences {
             long exported = Math.max(stored.getExported(), stored.getReported());
             boolean continues = isBounded() && stored.getEarlierVisits() && !restored;
             // Without a report since, the backup has the last word on the object's visits.
-            boolean decides = testimony.follows()
-                    && judge.object.state.epoch == stored.getEpoch()
-                    && judge.object.state.seq == stored.getSeq();
+            boolean hasItsReport = judge.object.state.epoch == stored.getEpoch() && judge.object.state.seq == stored.getSeq();
+            boolean decides = testimony.follows() && hasItsReport;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
                 boolean changed =
@@ -400,6 +400,13 @@ public final class TableFences {
                         LongOpenHashSet.toSet(known.stream().mapToLong(visit -> visit.getKey().fence)),
                         exported,
                         testimony.own());
+            }
+            // The first of an object's writes makes its backup known, so that no longer follows in the others.
+            if (decides || (hasItsReport && stored.getEarlierVisits())) {
+                stored.getEndedVisitsList().stream()
+                        .flatMap(fence -> Stream.ofNullable(named(SpacePrefix.name(fleet.space(slot), fence))))
+                        .sorted(Comparator.comparingLong(edition -> edition.fence))
+                        .forEach(edition -> judge.endWait(edition, exported));
             }
             judge.rearm();
         }

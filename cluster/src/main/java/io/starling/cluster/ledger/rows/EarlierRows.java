@@ -74,6 +74,9 @@ public final class EarlierRows {
         if (!row.follows(RowRule.ORIGINS_OF_EXPIRIES) && stored.getExpiryOriginsCount() > 0) {
             stored = stored.toBuilder().clearExpiryOrigins().build();
         }
+        if (!row.follows(RowRule.ENDED_VISITS) && stored.getEndedVisitsCount() > 0) {
+            stored = stored.toBuilder().clearEndedVisits().build();
+        }
         if (row.format >= 5) {
             return stored;
         }

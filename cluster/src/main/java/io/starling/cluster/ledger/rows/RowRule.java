@@ -68,7 +68,10 @@ public enum RowRule {
     UNNOTED_BY_SPACE(7),
 
     /** A backup tells where its marks got their expiries, so that no outage passes for a change. */
-    ORIGINS_OF_EXPIRIES(7);
+    ORIGINS_OF_EXPIRIES(7),
+
+    /** A restore ends the waits that it names, at any fence and in any of an object's writes. */
+    ENDED_VISITS(7);
 
     final int since;
 

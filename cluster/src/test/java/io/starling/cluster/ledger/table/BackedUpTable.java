@@ -1,5 +1,12 @@
 package io.starling.cluster.ledger.table;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import com.google.common.collect.Maps;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.StoredVisit;
+import io.starling.cluster.wire.CommonRow;
+import io.starling.cluster.ledger.catalog.CatalogImage;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +34,7 @@ final class BackedUpTable {
     private long cluster;
     private final long[] clock;
 
-    record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects) {}
+    record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects, Set<String> fences) {}
 
     BackedUpTable() {
         cluster = 1;
@@ -77,11 +84,30 @@ final class BackedUpTable {
                                     image.formerClusters().stream()
                                             .map(former -> Restores.ancestor(former, former.getCluster(), made)))
                             .toList(),
-                    IntStream.range(0, image.slots())
-                            .mapToObj(slot -> image.exported(slot, clock[0]))
-                            .flatMap(Optional::stream)
-                            .toList());
+                    objects(),
+                    fences());
         }
+    }
+
+    private List<StoredObject> objects() {
+        try (TableImage image = steps.rows.table.image()) {
+            return IntStream.range(0, image.slots())
+                    .mapToObj(slot -> image.exported(slot, clock[0]))
+                    .flatMap(Optional::stream)
+                    .toList();
+        }
+    }
+
+    /** Those with a wait. Tables that have a name in common have put the same fence. */
+    private Set<String> fences() {
+        CatalogImage all = steps.rows.table.fences.definitions();
+        return IntStream.range(0, all.slots())
+                .mapToObj(slot -> all.rows(slot, clock[0]))
+                .flatMap(List::stream)
+                .map(CommonRow::getPut)
+                .filter(fence -> fence.getLeaveAfterSeconds() > 0)
+                .map(Fence::getName)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the ids that it names. */
@@ -94,7 +120,13 @@ final class BackedUpTable {
                 .setTarget(id(Long.MAX_VALUE))
                 .build();
         Set<String> named = new TreeSet<>();
-        for (StoredObject object : backup.objects) {
+        Map<String, StoredObject> held = Maps.uniqueIndex(objects(), StoredObject::getId);
+        for (StoredObject saved : backup.objects) {
+            List<String> visited = held.getOrDefault(saved.getId(), StoredObject.getDefaultInstance()).getVisitsList().stream()
+                    .map(StoredVisit::getFence)
+                    .filter(backup.fences::contains)
+                    .toList();
+            StoredObject object = Restores.withEndedVisits(saved, visited);
             for (Write write :
                     Restores.writesOf(object.toBuilder().mergeFrom(origin).build())) {
                 assertThat(write.getSerializedSize()).as("what a client sends").isLessThan(1 << 20);
@@ -118,7 +150,7 @@ final class BackedUpTable {
                 backup.ancestors,
                 backup.objects.stream()
                         .map(object -> object.toBuilder().setRevive(true).build())
-                        .toList()));
+                        .toList(), backup.fences));
     }
 
     private BackupId id(long snapshot) {

@@ -204,9 +204,6 @@ class RestoredBackupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-37: nothing shows that the backup knew this fence",
-            withExceptions = AssertionError.class)
     void soItDoesAtAFenceThatTheTargetHasPutItself() {
         second.take(patientFence(), List.of());
 
@@ -216,9 +213,6 @@ class RestoredBackupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-37: no single write of the restore shows what the backup lacks",
-            withExceptions = AssertionError.class)
     void soItDoesAmongVeryManyVisits() {
         List<FenceOp> all = new ArrayList<>(patientFence());
         fences(2_100).stream().skip(1).map(FenceOp::toBuilder).forEach(elsewhere -> {
@@ -230,6 +224,17 @@ class RestoredBackupsTest {
 
         assertThat(second.object("car").getVisitsCount())
                 .isEqualTo(first.object("car").getVisitsCount());
+    }
+
+    @Test
+    void soItDoesWhereVeryManyWaitsEnd() {
+        List<FenceOp> all = fences(2_100).stream()
+                .map(op -> op.toBuilder().setPut(op.getPut().toBuilder().setLeaveAfterSeconds(20)).build())
+                .toList();
+
+        restoreDuringAndAfterAVisit(all);
+
+        assertThat(second.object("car").getVisitsList()).isEmpty();
     }
 
     private void restoreDuringAndAfterAVisit(List<FenceOp> fences) {
