@@ -1,15 +1,15 @@
 package io.starling.model;
 
-import java.util.Collection;
-import java.util.Set;
-import java.util.TreeSet;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVersion;
 import io.starling.api.v1.Write;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Turns exported objects into writes that pass {@link WriteRules}. */
 public final class Restores {

@@ -16,7 +16,9 @@ public final class WriteRules {
     private static final int HALF_TURN_E7 = 1_800_000_000;
 
     private static final long TEN_YEARS_MILLIS = Duration.ofDays(3653).toMillis();
-    private static final long EARLY_1970_MILLIS = 10_000_000_000L;
+
+    /** A fix time before this is from a device that has no time. */
+    public static final long EARLY_1970_MILLIS = 10_000_000_000L;
     /** GPS receivers count weeks in ten bits. */
     private static final long GPS_ERA_MILLIS = Duration.ofDays(7 * 1024).toMillis();
 
@@ -111,7 +113,8 @@ public final class WriteRules {
         return "send old reports as writes that are not live";
     }
 
-    private static boolean isNear(long millis, long nowMillis) {
+    /** Whether a live report may have this fix time. */
+    public static boolean isNear(long millis, long nowMillis) {
         return Math.abs(millis - nowMillis) <= TEN_YEARS_MILLIS;
     }
 

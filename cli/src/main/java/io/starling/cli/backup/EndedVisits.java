@@ -43,7 +43,8 @@ final class EndedVisits {
         }
         BackupFile.puts(part).forEach((name, live) -> {
             Fence saved = patient.get(name);
-            if (saved != null && live.toBuilder().setVersion(saved.getVersion()).build().equals(saved)) {
+            if (saved != null
+                    && live.toBuilder().setVersion(saved.getVersion()).build().equals(saved)) {
                 shared.add(name);
             }
         });

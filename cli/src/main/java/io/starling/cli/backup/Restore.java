@@ -195,7 +195,8 @@ public final class Restore {
             write(
                     objects,
                     part.getObjectsList().stream()
-                            .map(saved.firstShards::fillIn).map(ended::addTo)
+                            .map(saved.firstShards::fillIn)
+                            .map(ended::addTo)
                             .map(this::withOrigin)
                             .toList());
             write(

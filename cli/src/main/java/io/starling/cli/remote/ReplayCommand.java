@@ -73,7 +73,8 @@ public final class ReplayCommand implements Callable<Integer> {
             }
             return 0;
         }
-        try (var client = server.connect(live)) {
+        long nowMillis = System.currentTimeMillis();
+        try (var client = server.connect(live && steps.stream().allMatch(step -> step.mayBeLive(nowMillis)))) {
             System.out.println(new Player(client, schedule, Output.progress()).play());
         }
         return 0;

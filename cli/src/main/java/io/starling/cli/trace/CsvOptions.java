@@ -68,7 +68,10 @@ public final class CsvOptions {
     @Option(names = "--epoch", paramLabel = "N", description = "The reports' epoch. Raise it to play a file again.")
     long epoch;
 
-    @Option(names = "--ttl", paramLabel = "SECONDS", description = "Each report's expiry. Default: none.")
+    @Option(
+            names = "--ttl",
+            paramLabel = "SECONDS",
+            description = "Each report's expiry. Fixes then get the time of playing. Default: none.")
     double ttlSeconds = Double.NaN;
 
     /** The names of those that the user gave. */

@@ -77,6 +77,14 @@ final class CsvTrace {
             room.check();
         });
         notes.accept("Read " + fixes.size() + " fixes of " + ids.size() + " objects, with " + header.describe(unit));
+        long shifted = fixes.stream().filter(fix -> !fix.keepsItsTime()).count();
+        if (shifted > 0) {
+            notes.accept(
+                    Double.isNaN(options.ttlSeconds)
+                            ? "Fixes from early 1970 have no real date, so their times are shifted to the time of playing. This file has "
+                                    + shifted
+                            : "With --ttl old fixes would expire at once, so all times are shifted to the time of playing");
+        }
         return inOrder(fixes);
     }
 
@@ -137,6 +145,7 @@ final class CsvTrace {
                 line,
                 ids.getOrDefault(id, id),
                 options.epoch,
+                millis,
                 millis,
                 coordinate(header, row, Column.LON, Column.EW, "east", "west"),
                 coordinate(header, row, Column.LAT, Column.NS, "north", "south"),

@@ -5,7 +5,7 @@ import io.starling.model.BadInput;
 /** The memory that a trace may take, so that one which is too large gets a message before the heap runs out. */
 final class Room {
     /** A step, its place in a list that grows and is sorted, and its time in the schedule. */
-    static final int STEP_BYTES = 144;
+    static final int STEP_BYTES = 152;
 
     /** Beside its text: a string and its places in two maps, or a list of tags. */
     static final int NAME_BYTES = 320;

@@ -5,6 +5,7 @@ import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.client.Writes;
+import io.starling.model.WriteRules;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
 import java.io.IOException;
@@ -20,6 +21,11 @@ public sealed interface Step {
     long line();
 
     Line operation();
+
+    /** Whether the cluster takes it as a live write, or only as history. */
+    default boolean mayBeLive(long nowMillis) {
+        return true;
+    }
 
     /** Writes it as a line of a JSON Lines trace. */
     void print(JsonGenerator json) throws IOException;
@@ -45,6 +51,7 @@ public sealed interface Step {
             String id,
             long epoch,
             long seq,
+            long millis,
             double lon,
             double lat,
             double speed,
@@ -55,12 +62,25 @@ public sealed interface Step {
             implements Step {
 
         Fix timed(double atMs, long seq) {
-            return new Fix(atMs, line, id, epoch, seq, lon, lat, speed, heading, ttlSeconds, tags, fields);
+            return new Fix(atMs, line, id, epoch, seq, millis, lon, lat, speed, heading, ttlSeconds, tags, fields);
+        }
+
+        /** Otherwise the time of playing counts: an old fix would expire at once, and one from early 1970 has no real date. */
+        boolean keepsItsTime() {
+            return Double.isNaN(ttlSeconds) && millis >= WriteRules.EARLY_1970_MILLIS;
+        }
+
+        @Override
+        public boolean mayBeLive(long nowMillis) {
+            return !keepsItsTime() || WriteRules.isNear(millis, nowMillis);
         }
 
         @Override
         public Line.Writing operation() {
             Write.Builder write = Writes.update(id, seq, lon, lat).setEpoch(epoch);
+            if (keepsItsTime()) {
+                write.setFixTime(millis);
+            }
             if (!Double.isNaN(speed)) {
                 write.setSpeed(speed);
             }
@@ -89,6 +109,9 @@ public sealed interface Step {
                 json.writeNumberField("epoch", epoch);
             }
             json.writeNumberField("seq", seq);
+            if (keepsItsTime()) {
+                json.writeNumberField("fixTime", millis);
+            }
             number(json, "lon", lon);
             number(json, "lat", lat);
             number(json, "speed", speed);

@@ -1,6 +1,5 @@
 package io.starling.cli.formats;
 
-import io.starling.api.v1.StoredVisit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -12,6 +11,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVisit;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Backups;
 import io.starling.cli.backup.HandMadeBackup;
@@ -318,8 +318,10 @@ class RestoresTest {
         Path file = folder.resolve("backup");
         try (var first = new FixtureNode(folder.resolve("first"));
                 var second = new FixtureNode(folder.resolve("second"))) {
-            List.of(rank, other).forEach(fence -> first.client.fences().put(fence).join());
-            List.of(rank, other.toBuilder().setChannel("own").build()).forEach(fence -> second.client.fences().put(fence).join());
+            List.of(rank, other)
+                    .forEach(fence -> first.client.fences().put(fence).join());
+            List.of(rank, other.toBuilder().setChannel("own").build())
+                    .forEach(fence -> second.client.fences().put(fence).join());
             first.client.write(Writes.update("taxi", 1, 10, 50).build()).join();
             Backups.save(first.client, file, progress -> {});
             restore(second, file);

@@ -24,8 +24,8 @@ import picocli.CommandLine;
 class TracesTest {
     private static final String HEADER = "id,time,lat,lon\n";
     private static final String PLAYED = """
-            {"at":0,"op":"update","id":"Tram é","seq":1711036800000,"lon":-8.6,"lat":41.15}
-            {"at":5000,"op":"update","id":"007","seq":1711036805000,"lon":-8.61,"lat":41.2,"speed":4.5}
+            {"at":0,"op":"update","id":"Tram é","seq":1711036800000,"fixTime":1711036800000,"lon":-8.6,"lat":41.15}
+            {"at":5000,"op":"update","id":"007","seq":1711036805000,"fixTime":1711036805000,"lon":-8.61,"lat":41.2,"speed":4.5}
             """;
 
     private final CsvOptions options = new CsvOptions();
@@ -48,6 +48,42 @@ class TracesTest {
     void readsACsvHoweverItWasSaved(String csv) throws IOException {
         assertThat(dryRun(csv, StandardCharsets.UTF_8)).isEqualTo(PLAYED);
         assertThat(dryRun(csv.replace("\uFEFF", ""), StandardCharsets.UTF_16)).isEqualTo(PLAYED);
+    }
+
+    @Test
+    void fixesKeepTheirTimesThoughTheirSeqsMustDiffer() throws IOException {
+        assertThat(read(HEADER + "a,2024-03-21T16:00:00Z,1,2\na,2024-03-21T16:00:00Z,1,3\n", false))
+                .extracting(step -> ((Step.Fix) step).operation().write().getFixTime())
+                .containsExactly(1711036800000L, 1711036800000L);
+        assertThat(notes).noneMatch(note -> note.contains("shifted"));
+    }
+
+    @Test
+    void withAnExpiryTheyGetTheTimeOfPlaying() throws IOException {
+        options.ttlSeconds = 30;
+
+        assertThat(dryRun(HEADER + "a,2024-03-21T16:00:00Z,1,2\n", StandardCharsets.UTF_8))
+                .doesNotContain("fixTime");
+        assertThat(notes).anyMatch(note -> note.contains("--ttl") && note.contains("time of playing"));
+    }
+
+    @Test
+    void soDoTimesThatCountFromZero() throws IOException {
+        options.timeFormat = "seconds";
+
+        assertThat(dryRun(HEADER + "a,0,1,2\na,2000000,1,3\n", StandardCharsets.UTF_8))
+                .hasLineCount(2)
+                .doesNotContain("fixTime");
+        assertThat(notes).anyMatch(note -> note.contains("1970") && note.contains("time of playing"));
+    }
+
+    @Test
+    void aFixThatIsTooOldForALiveWriteIsSentAsHistory() throws IOException {
+        long now = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+
+        assertThat(read(HEADER + "a,2008-02-02T16:00:00Z,1,2\na,2024-03-21T16:00:00Z,1,3\n", false))
+                .extracting(step -> step.mayBeLive(now))
+                .containsExactly(false, true);
     }
 
     @Test
@@ -275,7 +311,8 @@ class TracesTest {
             })
     void readsWhatOnlyLooksDoubtful(String csv) throws IOException {
         assertThat(dryRun(csv, StandardCharsets.UTF_8))
-                .startsWith("{\"at\":0,\"op\":\"update\",\"id\":\"Nan\",\"seq\":1711036805000,\"lon\":2,\"lat\":1}");
+                .startsWith(
+                        "{\"at\":0,\"op\":\"update\",\"id\":\"Nan\",\"seq\":1711036805000,\"fixTime\":1711036805000,\"lon\":2,\"lat\":1}");
     }
 
     @Test

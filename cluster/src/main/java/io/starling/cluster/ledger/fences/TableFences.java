@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.fences;
 
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
@@ -26,6 +25,7 @@ import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -380,7 +380,8 @@ public final class TableFences {
             long exported = Math.max(stored.getExported(), stored.getReported());
             boolean continues = isBounded() && stored.getEarlierVisits() && !restored;
             // Without a report since, the backup has the last word on the object's visits.
-            boolean hasItsReport = judge.object.state.epoch == stored.getEpoch() && judge.object.state.seq == stored.getSeq();
+            boolean hasItsReport =
+                    judge.object.state.epoch == stored.getEpoch() && judge.object.state.seq == stored.getSeq();
             boolean decides = testimony.follows() && hasItsReport;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());

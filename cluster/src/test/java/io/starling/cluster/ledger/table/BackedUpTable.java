@@ -1,26 +1,26 @@
 package io.starling.cluster.ledger.table;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import com.google.common.collect.Maps;
-import io.starling.api.v1.Fence;
-import io.starling.api.v1.StoredVisit;
-import io.starling.cluster.wire.CommonRow;
-import io.starling.cluster.ledger.catalog.CatalogImage;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.starling.api.v1.BackupId;
+import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVisit;
 import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.catalog.CatalogImage;
+import io.starling.cluster.wire.CommonRow;
 import io.starling.model.Restores;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -122,10 +122,11 @@ final class BackedUpTable {
         Set<String> named = new TreeSet<>();
         Map<String, StoredObject> held = Maps.uniqueIndex(objects(), StoredObject::getId);
         for (StoredObject saved : backup.objects) {
-            List<String> visited = held.getOrDefault(saved.getId(), StoredObject.getDefaultInstance()).getVisitsList().stream()
-                    .map(StoredVisit::getFence)
-                    .filter(backup.fences::contains)
-                    .toList();
+            List<String> visited =
+                    held.getOrDefault(saved.getId(), StoredObject.getDefaultInstance()).getVisitsList().stream()
+                            .map(StoredVisit::getFence)
+                            .filter(backup.fences::contains)
+                            .toList();
             StoredObject object = Restores.withEndedVisits(saved, visited);
             for (Write write :
                     Restores.writesOf(object.toBuilder().mergeFrom(origin).build())) {
@@ -150,7 +151,8 @@ final class BackedUpTable {
                 backup.ancestors,
                 backup.objects.stream()
                         .map(object -> object.toBuilder().setRevive(true).build())
-                        .toList(), backup.fences));
+                        .toList(),
+                backup.fences));
     }
 
     private BackupId id(long snapshot) {

@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -229,7 +228,9 @@ class RestoredBackupsTest {
     @Test
     void soItDoesWhereVeryManyWaitsEnd() {
         List<FenceOp> all = fences(2_100).stream()
-                .map(op -> op.toBuilder().setPut(op.getPut().toBuilder().setLeaveAfterSeconds(20)).build())
+                .map(op -> op.toBuilder()
+                        .setPut(op.getPut().toBuilder().setLeaveAfterSeconds(20))
+                        .build())
                 .toList();
 
         restoreDuringAndAfterAVisit(all);
