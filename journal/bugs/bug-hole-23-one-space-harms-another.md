@@ -23,10 +23,13 @@ Small remainders join the file before them. Separate files for each space would 
 
 The first version counted one file in each job. After several quick restarts the flood outran that, so a job now counts up to 16 MiB.
 
-**Cost.** With several spaces, events take three quarters of their room. A store that is over half full reads each file once more, and all after a start. A burst that fills the last quarter faster than the disk thins still deletes whole files.
+**Cost.** With several spaces, events take three quarters of their room. A store that is over half full reads each file once more, and all after a start.
 
 **Test.** `ThinningTest`, which fails without it. On real nodes the quiet space kept all 400, also through a kill of all nodes.
 
 **What broke this fix.** An independent test, run by a model, found two faults. A reader without a cursor began in records from before its space, and then ran into the gap. `SpaceFloors` now tells it where to begin.
 And deleted spaces kept an equal share, so theirs now go first. `ThinningTest` has a case for each.
 The same test had a returning node fetch faster than it thinned, so whole files went. Fetching now waits while thinning is behind.
+
+**A burst still outran it,** as an independent review, run by a model, noted. [Entry 720](../720-a-burst-costs-only-its-own-events.md) has the fix. By reading, a replay also deleted whole files, and a start in a full store raised the floor over events that the replay had yet to bring. Both have gone.
+`ThinningTest` has five more cases, which fail without these. None covers the replay.

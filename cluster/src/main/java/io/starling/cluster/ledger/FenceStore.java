@@ -96,6 +96,13 @@ final class FenceStore {
         }
     }
 
+    /** Whole files have all spaces' events. So while the disk has room, those wait for the running ledger to thin them. */
+    void trimAfterReplayedStep(ShardCopy copy) {
+        if (catalog.spaces.lastNumber() == 0 || !copy.newEvents.isEmpty()) {
+            events.trim(copy.snapshot, 0);
+        }
+    }
+
     /** Whether some copy's events wait for room on the disk. */
     boolean lacksRoom() {
         for (ShardCopy copy : copies) {

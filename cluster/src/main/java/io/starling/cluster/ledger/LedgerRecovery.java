@@ -182,7 +182,7 @@ final class LedgerRecovery {
                     if (!copy.newEvents.isEmpty()) {
                         fences.checkFits(heapBytes);
                         fences.afterSteps(copy);
-                        fences.events.trim(copy.snapshot, 0);
+                        fences.trimAfterReplayedStep(copy);
                     }
                 }
             }

@@ -42,7 +42,7 @@ final class EventFile {
     /** Where it breaks off, while the sound records behind that are being copied. */
     OptionalLong damage = OptionalLong.empty();
 
-    /** Null until {@link Thinning} has read it. */
+    /** For one that was found on disk, it is null until {@link Thinning} has read it. */
     @Nullable
     SpaceTally tally;
 

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -151,7 +152,7 @@ public final class EventLog {
         EventRecord record = unwritten.build();
         unwritten.clearRuns();
         unwrittenBytes = 0;
-        if (own != null && (own.through != record.getAfter() || store.isFull(own, record.getThrough() - ownSince))) {
+        if (own != null && (own.through != record.getAfter() || store.isFull(own.bytes, record.getThrough() - ownSince))) {
             close(own);
         }
         if (own == null) {
@@ -160,6 +161,9 @@ public final class EventLog {
         }
         append(own, record);
         unsynced = true;
+        if (store.isFull(own.bytes, 0)) {
+            close(own); // Only closed files can be thinned.
+        }
         recent.add(record);
         recentBytes += record.getSerializedSize();
         while (!recent.isEmpty()
@@ -177,7 +181,7 @@ public final class EventLog {
             return;
         }
         nextPiece = EventRecord.getDefaultInstance();
-        if (fetched != null && (fetched.through != after || store.isFull(fetched, after - fetched.after))) {
+        if (fetched != null && (fetched.through != after || store.isFull(fetched.bytes, after - fetched.after))) {
             endFill();
         }
         EventFile file = fetched == null ? open(after) : fetched;
@@ -387,6 +391,7 @@ public final class EventLog {
 
     private EventFile open(long after) {
         var file = new EventFile(shard, after);
+        file.tally = new SpaceTally();
         list(file);
         return file;
     }
@@ -394,6 +399,7 @@ public final class EventLog {
     private void append(EventFile file, EventRecord record) {
         int bytes = Records.HEADER_BYTES + record.getSerializedSize();
         file.through = record.getThrough();
+        Objects.requireNonNull(file.tally).add(record);
         file.bytes += bytes;
         store.bytes += bytes;
         store.onLane(bytes, disk -> file.append(disk, record), () -> {});

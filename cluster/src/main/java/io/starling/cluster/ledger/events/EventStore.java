@@ -23,7 +23,7 @@ public final class EventStore {
     private static final int FILES_PER_SHARD = 16;
 
     static final long MOST_FILE_BYTES = 16 << 20;
-    private static final long MOST_WAITING_BYTES = 32 << 20;
+    static final long MOST_WAITING_BYTES = 32 << 20;
     private static final long UNWRITTEN_MICROS = TimeUnit.SECONDS.toMicros(5);
     private static final int MOST_READS = 2 * Shards.COUNT;
     /** After a start nothing goes for its age for so long, since an outage or a wrong clock may have made all events old. */
@@ -71,7 +71,7 @@ public final class EventStore {
         }
         // The folders of release 0.6.0 name no floor. A full store has deleted whatever is older than all its files.
         EventFile oldest = oldestFile();
-        if (oldest != null && bytes > mostBytes - mostBytes / FILES_PER_SHARD) {
+        if (oldest != null && floor == 0 && spaceFloors.isEmpty() && bytes > mostBytes - mostBytes / FILES_PER_SHARD) {
             raiseFloor(oldest.through - 1);
         }
     }
@@ -122,13 +122,13 @@ public final class EventStore {
         return waitingBytes > MOST_WAITING_BYTES;
     }
 
-    /** Takes the newest snapshot, and for how long this node has run. */
+    /** Takes the newest snapshot, and for how long this node has run. It leaves the room to {@link #shareRoom} while that is at work. */
     public void trim(long snapshot, long upMicros) {
         logs.forEach(log -> log.writeIfBefore(snapshot - UNWRITTEN_MICROS));
         agedThrough = snapshot - keptMicros;
         long oldest = upMicros < Math.min(GRACE_MICROS, keptMicros) ? 0 : agedThrough;
         for (EventFile file = oldestFile();
-                file != null && (bytes > mostBytes || file.through < oldest);
+                file != null && ((bytes > mostBytes && !thinning.isBusy()) || file.through < oldest);
                 file = oldestFile()) {
             raiseFloor(file.through);
             log(file.shard).delete(file);
@@ -182,9 +182,9 @@ public final class EventStore {
                 () -> {});
     }
 
-    /** Takes for how long the file has got events. */
-    boolean isFull(EventFile file, long micros) {
-        return file.bytes >= Math.min(MOST_FILE_BYTES, mostBytes / Shards.COUNT / FILES_PER_SHARD)
+    /** Takes a file's size, and for how long it has got events. */
+    boolean isFull(long fileBytes, long micros) {
+        return fileBytes >= Math.min(MOST_FILE_BYTES, mostBytes / Shards.COUNT / FILES_PER_SHARD)
                 || micros >= keptMicros / FILES_PER_SHARD;
     }
 

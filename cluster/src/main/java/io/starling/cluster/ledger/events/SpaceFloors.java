@@ -25,6 +25,10 @@ final class SpaceFloors {
         }
     }
 
+    boolean isEmpty() {
+        return floors.isEmpty();
+    }
+
     long of(int space) {
         return floors.getOrDefault(space, 0L);
     }

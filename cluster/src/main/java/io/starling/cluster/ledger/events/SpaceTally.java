@@ -6,7 +6,7 @@ import io.starling.model.SpacePrefix;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What one closed {@link EventFile} has of each space. */
+/** What one {@link EventFile} has of each space. */
 final class SpaceTally {
     final Map<Integer, Long> bytes = new TreeMap<>();
 

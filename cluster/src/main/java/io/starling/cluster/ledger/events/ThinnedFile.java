@@ -5,27 +5,37 @@ import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
 import io.starling.model.SpacePrefix;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Copies files that follow each other into an unfinished one, without one space's events. It runs on the lane. */
+/** Copies files that follow each other into an unfinished one, without some spaces' events. It runs on the lane. */
 final class ThinnedFile {
+    /** A file up to this snapshot, and the spaces that lose their events in it. */
+    record Source(EventFile file, long end, Set<Integer> losers) {}
+
+    final List<Source> sources;
     final EventFile file;
     final SpaceTally tally = new SpaceTally();
 
-    private final List<EventFile> sources;
-    private final int space;
     private final EventRecord.Builder unwritten = EventRecord.newBuilder();
     private long unwrittenBytes;
 
-    ThinnedFile(List<EventFile> sources, int space) {
+    ThinnedFile(List<Source> sources) {
         this.sources = sources;
-        this.space = space;
-        file = EventFile.unfinished(sources.get(0).shard, sources.get(0).after, "thinned-");
+        EventFile first = sources.get(0).file;
+        file = EventFile.unfinished(first.shard, first.after, "thinned-");
     }
 
-    /** Takes where each source ends. Returns false if one breaks off. */
-    boolean write(Disk disk, List<Long> ends) {
-        for (int i = 0; i < sources.size(); i++) {
-            if (!sources.get(i).readAll(disk, ends.get(i), record -> add(disk, record))) {
+    /** Whether the log still has all sources as they were. Only the actor may ask. */
+    boolean isCurrentIn(EventLog log) {
+        Set<EventFile> closed = log.closedFiles().collect(Collectors.toSet());
+        return sources.stream().allMatch(source -> source.file.through == source.end && closed.contains(source.file));
+    }
+
+    /** Returns false if a source breaks off. */
+    boolean write(Disk disk) {
+        for (Source source : sources) {
+            if (!source.file.readAll(disk, source.end, record -> add(disk, record, source.losers))) {
                 return false;
             }
         }
@@ -34,12 +44,13 @@ final class ThinnedFile {
     }
 
     /** Small remainders share a record. A file's first record may begin before that file. */
-    private void add(Disk disk, EventRecord record) {
+    private void add(Disk disk, EventRecord record, Set<Integer> losers) {
         long reached = Math.max(file.through, unwritten.getThrough());
         var kept = EventRecord.newBuilder();
         record.getThinnedMap().forEach(this::noteThinned);
         for (EventRun run : record.getRunsList()) {
-            if (SpacePrefix.spaceOf(run.getChannel()) == space) {
+            int space = SpacePrefix.spaceOf(run.getChannel());
+            if (losers.contains(space)) {
                 noteThinned(space, run.getSnapshot());
             } else if (run.getSnapshot() > reached) {
                 kept.addRuns(run);

@@ -3,23 +3,21 @@ package io.starling.cluster.ledger.events;
 import com.google.common.collect.Maps;
 import io.starling.cluster.env.Disk;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 
 /**
- * Shares a store's room among the spaces. Before it is full, a deleted space or else the one with most loses its oldest events, so that whole
- * files need not go. It has one job on the lane at a time.
+ * Makes room in a store that several spaces share, so that whole files need not go. It has one job on the lane at a time.
+ *
+ * <p>No burst outruns it. New events wait on the same lane, and no more are made once {@link EventStore#MOST_WAITING_BYTES} wait. A job
+ * that has fallen behind takes twice that.
  */
 final class Thinning {
-    /** It keeps this part of the room free. */
+    /** While several spaces have events, it keeps this part of the room free. */
     private static final int SPARE_PART = 4;
 
     /** The end of the last file that it has thinned. The space that has most keeps its events from about then. */
@@ -33,9 +31,18 @@ final class Thinning {
         this.store = store;
     }
 
+    /** After a review, a store that is too full finds it idle only if no file can be thinned, as on a full disk. */
+    boolean isBusy() {
+        return busy;
+    }
+
     /** Whether it is at work, and half of the spare room is gone. */
     boolean isBehind() {
-        return busy && store.bytes > store.mostBytes - store.mostBytes / SPARE_PART / 2;
+        return busy && isUrgent();
+    }
+
+    private boolean isUrgent() {
+        return store.bytes > store.mostBytes - store.mostBytes / SPARE_PART / 2;
     }
 
     void review(IntPredicate deleted) {
@@ -47,30 +54,22 @@ final class Thinning {
         if (busy || store.bytes <= store.mostBytes / 2) {
             return;
         }
-        List<EventFile> files = store.closedFiles();
+        long jobBytes = isUrgent() ? 2 * EventStore.MOST_WAITING_BYTES : EventStore.MOST_FILE_BYTES;
         List<EventFile> uncounted =
-                files.stream().filter(file -> file.tally == null).toList();
+                store.closedFiles().stream().filter(file -> file.tally == null).toList();
+        long withSpare = store.mostBytes - store.mostBytes / SPARE_PART;
         if (!uncounted.isEmpty()) {
-            countSome(uncounted);
-        } else if (store.bytes > store.mostBytes - store.mostBytes / SPARE_PART) {
-            Map<Integer, Long> bySpace = new TreeMap<>();
-            files.forEach(file -> bytesOf(file).forEach((space, bytes) -> bySpace.merge(space, bytes, Long::sum)));
-            if (bySpace.size() > 1) {
-                Comparator<Integer> goesFirst = Comparator.comparing((Integer space) -> isDeleted.test(space))
-                        .thenComparing(space -> bySpace.getOrDefault(space, 0L));
-                thinOldest(files, Collections.max(bySpace.keySet(), goesFirst));
-            }
+            countSome(uncounted, jobBytes);
+        } else if (store.bytes > withSpare) {
+            var plan = new ThinningPlan(store, isDeleted);
+            thin(plan.copies(store.bytes - (plan.spaceCount() > 1 ? withSpare : store.mostBytes), jobBytes));
         }
     }
 
-    private static Map<Integer, Long> bytesOf(EventFile file) {
-        return Objects.requireNonNull(file.tally).bytes;
-    }
-
-    private void countSome(List<EventFile> files) {
+    private void countSome(List<EventFile> files, long jobBytes) {
         Map<EventFile, Long> ends = new LinkedHashMap<>();
         long bytes = 0;
-        for (int i = 0; i < files.size() && bytes < EventStore.MOST_FILE_BYTES; i++) {
+        for (int i = 0; i < files.size() && bytes < jobBytes; i++) {
             ends.put(files.get(i), files.get(i).through);
             bytes += files.get(i).bytes;
         }
@@ -79,49 +78,23 @@ final class Thinning {
                 tallies -> tallies.forEach((file, tally) -> file.tally = tally));
     }
 
-    private void thinOldest(List<EventFile> files, int space) {
-        files.stream()
-                .filter(file -> bytesOf(file).containsKey(space))
-                // What is left of a file in pieces becomes one record, in memory.
-                .filter(file -> !file.isInPieces()
-                        || file.bytes - bytesOf(file).getOrDefault(space, 0L) <= EventStore.MOST_FILE_BYTES)
-                .min(Comparator.comparingLong(file -> file.through))
-                .ifPresent(file -> thin(withSmallForerunner(file, files), space));
-    }
-
-    /** Or a flood would leave ever more tiny files. */
-    private List<EventFile> withSmallForerunner(EventFile file, List<EventFile> files) {
-        return files.stream()
-                .filter(each -> each.shard == file.shard && each.through == file.after)
-                .filter(each -> !store.isFull(each, file.through - each.after))
-                .findAny()
-                .map(each -> List.of(each, file))
-                .orElse(List.of(file));
-    }
-
-    private void thin(List<EventFile> sources, int space) {
-        if (!store.hasRoomFor(sources.stream()
-                .mapToLong(file -> file.bytes - bytesOf(file).getOrDefault(space, 0L))
-                .sum())) {
-            return;
+    private void thin(List<ThinnedFile> copies) {
+        if (!copies.isEmpty()) {
+            run(disk -> Maps.toMap(copies, copy -> copy.write(disk)), whole -> whole.forEach(this::finish));
         }
-        var copy = new ThinnedFile(sources, space);
-        List<Long> ends = endsOf(sources);
-        run(disk -> copy.write(disk, ends), whole -> {
-            if (whole && ends.equals(endsOf(sources)) && store.closedFiles().containsAll(sources)) {
-                copy.file.tally = copy.tally;
-                copy.tally.thinned.forEach(store.spaceFloors::raise);
-                reached = copy.file.through;
-                store.log(copy.file.shard).replaceBy(copy.file);
-            } else {
-                sources.forEach(file -> file.tally = null);
-                store.onLane(0, disk -> disk.delete(copy.file.name()), () -> {});
-            }
-        });
     }
 
-    private static List<Long> endsOf(List<EventFile> files) {
-        return files.stream().map(file -> file.through).toList();
+    private void finish(ThinnedFile copy, boolean whole) {
+        EventLog log = store.log(copy.file.shard);
+        if (whole && copy.isCurrentIn(log)) {
+            copy.file.tally = copy.tally;
+            copy.tally.thinned.forEach(store.spaceFloors::raise);
+            reached = Math.max(reached, copy.file.through);
+            log.replaceBy(copy.file);
+        } else {
+            copy.sources.forEach(source -> source.file().tally = null);
+            store.onLane(0, disk -> disk.delete(copy.file.name()), () -> {});
+        }
     }
 
     private <T> void run(Function<Disk, T> job, Consumer<T> then) {

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One space floods a store, in which another has a few events. */
@@ -66,6 +67,54 @@ class ThinningTest {
         assertThat(disk.list()).hasSizeLessThan(1000);
         handOver();
         assertOnlyTheFloodHasAGap();
+    }
+
+    @ParameterizedTest(name = "{0} steps for each turn of the lane, after a restart: {1}")
+    @CsvSource({"20, false", "20, true", "200, false"})
+    void aBurstThatOutrunsTheLaneCostsOnlyItsOwnEvents(int stepsPerTurn, boolean restarted) {
+        fill(10, 1, space -> false);
+        store = restarted ? start() : store;
+
+        for (int step = 1; step <= 600; step++) {
+            store.log(0).add(step(100, 0));
+            store.shareRoom(space -> false);
+            store.trim(snapshot, 0);
+            if (step % stepsPerTurn == 0) {
+                drain(jobs);
+                drain(sequels);
+            }
+            assertThat(store.bytes).isLessThan(SMALL.bytes() + 3L * stepsPerTurn * 110_000);
+        }
+
+        assertOnlyTheFloodHasAGap();
+        assertThat(store.bytes).isLessThan(SMALL.bytes());
+    }
+
+    @Test
+    void aFloodInAnotherShardLeavesAnOpenFileAndTheFloorAlone() {
+        store.log(1).add(step(0, 1).toBuilder().removeRuns(0).build());
+        store.log(1).sync();
+        snapshot = 0;
+
+        for (int step = 0; step < 3; step++) {
+            store.log(0).add(step(9000, 0));
+            store.shareRoom(space -> false);
+            store.trim(snapshot, 0);
+            settle();
+        }
+
+        assertThat(store.log(1).firstGap(0)).isEqualTo(1);
+        assertThat(store.floor()).isZero();
+        assertThat(store.bytes).isLessThan(SMALL.bytes());
+    }
+
+    @Test
+    void aStartInTheMiddleOfABurstGivesUpNoEventThatAReplayWillBring() {
+        fill(20, 1, space -> false);
+        store.log(0).add(step(5000, 0));
+        settle();
+
+        assertThat(start().floor()).isZero();
     }
 
     @Test
@@ -190,6 +239,12 @@ class ThinningTest {
             });
         });
         return started;
+    }
+
+    private static void drain(ArrayDeque<Runnable> tasks) {
+        for (int left = tasks.size(); left > 0; left--) {
+            tasks.remove().run();
+        }
     }
 
     private void settle() {
