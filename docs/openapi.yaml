@@ -758,7 +758,8 @@ components:
             GeoJSON (RFC 7946), taken as the union of its polygons. Edges are straight in lon and lat, either winding is
             accepted, and the boundary is inside. Heights, foreign members, features without a shape, and lines and points
             beside a polygon in a GeometryCollection are skipped. A hole outside its outer ring is an error, and so are
-            holes that take over a second to check.
+            holes that take over a second to check, and a crs, at any depth, that names neither WGS 84 nor a datum within a
+            few metres of it, such as NAD83 or ETRS89.
           required: [type]
           properties:
             type: {enum: [Polygon, MultiPolygon, Feature, FeatureCollection, GeometryCollection]}

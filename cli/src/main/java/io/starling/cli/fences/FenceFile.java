@@ -10,6 +10,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
 import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.Datums;
 import io.starling.server.api.json.FenceReader;
 import io.starling.server.api.json.Lines;
 import io.starling.server.api.json.QueryReader;
@@ -139,7 +140,7 @@ public final class FenceFile {
                 int start = (int) json.currentTokenLocation().getByteOffset();
                 geometry = Arrays.copyOfRange(content, start, (int)
                         json.skipChildren().currentLocation().getByteOffset());
-            } else if (field.equals("crs") && value == JsonToken.START_OBJECT) {
+            } else if (field.equals(Datums.MEMBER)) {
                 Datums.check(json);
             } else {
                 wrapper = field.equals("data") || field.startsWith("geograph") ? field : wrapper;

@@ -12,6 +12,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FenceFileTest {
     private final List<String> notes = new ArrayList<>();
@@ -45,6 +47,38 @@ class FenceFileTest {
         assertThat(read(start + "OGC:1.3:CRS84" + end, "tolls")).hasSize(1);
         assertThat(read(start + "EPSG::4269" + end, "tolls")).hasSize(1);
         assertThatThrownBy(() -> read(start + "EPSG::4301" + end, "tolls")).hasMessageContainingAll("4301", "WGS 84");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'type':'Point','coordinates':[139,35]",
+                "'type':'Polygon','coordinates':[[[139,35],[140,35],[140,36],[139,35]]]"
+            })
+    void refusesItInsideAGeometryToo(String shape) {
+        String file = "{'id':'a','geometry':{'crs':{'type':'name','properties':{'name':'EPSG:4301'}}," + shape + "}}";
+
+        assertThatThrownBy(() -> read(file, "tolls")).hasMessageContainingAll("feature 1", "4301", "WGS 84");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type':'link','properties':{'href':'http://spatialreference.org/ref/epsg/4326/','type':'proj4'}}",
+                "{'type':'link','properties':{'href':'http://spatialreference.org/ref/epsg/4326/ogcwkt/'}}",
+                "{'type':'link','properties':{'href':'https://epsg.io/4326.proj4'}}",
+                "{'type':'name','properties':{'name':'http://www.opengis.net/gml/srs/epsg.xml#4326'}}",
+                "{'type':'name','properties':{'name':'http://www.opengis.net/def/crs/OGC/1.3/CRS84'}}",
+                "{'type':'name','properties':{'name':'EPSG:4326+5773'}}",
+                "{'type':'name','properties':{'name':'GCS_WGS_1984'}}",
+                "{'type':'name','properties':{'name':null}}",
+                "'EPSG:4326'",
+                "null"
+            })
+    void takesWgs84HoweverItIsNamed(String crs) throws IOException {
+        String feature = point("a", 10).replace("'type'", "'crs':" + crs + ",'type'");
+
+        assertThat(read("{'crs':" + crs + ",'features':[" + feature + "]}", "tolls")).hasSize(1);
     }
 
     @Test

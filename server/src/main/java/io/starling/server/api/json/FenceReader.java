@@ -115,7 +115,7 @@ public final class FenceReader {
                                 place.add(in.number());
                             }
                         },
-                        name -> in.skip()));
+                        in::skipUnlessOtherDatum));
         if (place.size() < 2) {
             throw new BadInput("a Point's coordinates must be [lon,lat]");
         }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads GeoJSON into the union of its polygons. Members may come in any order, and foreign ones are skipped. */
+/** Reads GeoJSON into the union of its polygons. Members may come in any order, and foreign ones are skipped, but for a {@code crs}. */
 final class GeoJsonReader {
     private static final FieldNames MEMBERS =
             new FieldNames("type", "coordinates", "geometry", "geometries", "features");
@@ -121,7 +121,7 @@ final class GeoJsonReader {
             if (OF_THE_QUERY.contains(name)) {
                 throw in.bad("belongs beside within, not inside it");
             }
-            in.skip();
+            in.skipUnlessOtherDatum(name);
         }
 
         private void addPolygon(Object rings) {

@@ -152,6 +152,15 @@ final class JsonInput {
         parser.skipChildren();
     }
 
+    /** For a foreign member of a GeoJSON object. */
+    void skipUnlessOtherDatum(String name) throws IOException {
+        if (name.equals(Datums.MEMBER)) {
+            Datums.check(parser);
+        } else {
+            skip();
+        }
+    }
+
     String text() throws IOException {
         expect(token() == JsonToken.VALUE_STRING, "a string");
         return wellFormed(parser.getText());

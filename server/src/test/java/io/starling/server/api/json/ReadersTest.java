@@ -121,6 +121,28 @@ class ReadersTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "{'type':'name','properties':{'name':'EPSG:4301'}}",
+                "{'type':'name','properties':{'name':'WGS 84 / UTM zone 33N'}}",
+                "{'type':'name','properties':{'name':'EPSG:104326'}}",
+                "{'type':'link','properties':{'href':'http://spatialreference.org/ref/epsg/4301/proj4/'}}",
+                "{'type':'EPSG','properties':{'code':4301}}",
+                "'EPSG:4301'"
+            })
+    void anotherDatumIsRefusedAtAnyDepth(String crs) {
+        String marked = "{'crs':" + crs + "," + POLYGON.substring(1);
+
+        for (String geoJson : List.of(
+                marked,
+                "{'type':'Feature','geometry':" + marked + "}",
+                "{'type':'GeometryCollection','geometries':[" + marked + "]}",
+                "{'type':'FeatureCollection','features':[],'crs':" + crs + "}")) {
+            assertThatThrownBy(() -> within(geoJson)).hasMessageContainingAll("the crs is", "ogr2ogr");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "{'type':'GeometryCollection','geometries':[{'type':'Point','coordinates':[1,1]}]}",
                 "{'type':'FeatureCollection','features':[{'type':'Feature','geometry':" + POLYGON
                         + "},{'type':'Feature','geometry':{'type':'Point','coordinates':[1,1]}}]}"
