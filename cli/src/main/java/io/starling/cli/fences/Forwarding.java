@@ -3,7 +3,6 @@ package io.starling.cli.fences;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.FenceEvent;
@@ -30,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarding {
     private static final Duration WAIT = Duration.ofSeconds(5);
     private static final long SAVE_NANOS = SECONDS.toNanos(1);
+    private static final long FIRST_PAUSE_MS = 100;
     private static final long LONGEST_PAUSE_MS = 5_000;
 
     /** The token is not good enough, the space is gone, or the cursor is a former space's. */
@@ -90,7 +90,7 @@ public final class Forwarding {
                 if (frame != null && !hasCursor()) {
                     saveStart(frame.getStart(), stopped);
                 }
-                if (frame != null && deliver(sink, frame.getEventsList(), stopped)) {
+                if (frame != null && deliver(sink, frame.getEventsList(), stopped, log)) {
                     delivered += frame.getEventsCount();
                     progress = frame.getProgress();
                     place.setCursor(frame.getCursor());
@@ -148,20 +148,22 @@ public final class Forwarding {
     }
 
     /** Returns false if it was stopped first. */
-    private boolean deliver(Sink sink, List<FenceEvent> events, BooleanSupplier stopped) throws InterruptedException {
-        for (List<FenceEvent> some : Lists.partition(events, sink.mostAtOnce())) {
-            for (long pauseMs = 100; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
-                try {
-                    sink.deliver(some);
-                    break;
-                } catch (IOException failure) {
-                    if (stopped.getAsBoolean()) {
-                        return false;
-                    }
-                    log.accept(
-                            "Sending " + some.size() + " events again in " + pauseMs + " ms: " + failure.getMessage());
-                    Thread.sleep(pauseMs);
+    static boolean deliver(Sink sink, List<FenceEvent> events, BooleanSupplier stopped, Consumer<String> log)
+            throws InterruptedException {
+        long pauseMs = FIRST_PAUSE_MS;
+        for (int done = 0; done < events.size(); ) {
+            int count = Math.min(events.size() - done, sink.mostAtOnce());
+            try {
+                sink.deliver(events.subList(done, done + count));
+                done += count;
+                pauseMs = FIRST_PAUSE_MS;
+            } catch (IOException failure) {
+                if (stopped.getAsBoolean()) {
+                    return false;
                 }
+                log.accept("Sending " + count + " events again in " + pauseMs + " ms: " + failure.getMessage());
+                Thread.sleep(pauseMs);
+                pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
             }
         }
         return true;

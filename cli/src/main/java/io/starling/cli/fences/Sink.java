@@ -11,6 +11,7 @@ public interface Sink extends AutoCloseable {
     /** Returns once the receiver has all of them. After an {@link IOException} it may have some, and gets all again. */
     void deliver(List<FenceEvent> events) throws IOException, InterruptedException;
 
+    /** Each delivery may change it, also one that fails. */
     default int mostAtOnce() {
         return Integer.MAX_VALUE;
     }

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.impl.DefaultClientConnectionReuseStrategy;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -23,7 +24,7 @@ import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpMessage;
-import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
@@ -38,10 +39,14 @@ import org.apache.hc.core5.net.URIBuilder;
 public final class Webhook implements Sink {
     private static final int EVENTS_PER_REQUEST = 1_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    /** An answer's body is read only so that its connection can be used again. */
+    private static final Duration BODY_TIMEOUT = Duration.ofSeconds(1);
 
     private final Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final URI url;
     private final CloseableHttpClient client;
+    /** A post that is too large halves it. It then creeps up again, since the webhook's limit may rise. */
+    private int mostEvents = EVENTS_PER_REQUEST;
 
     /** Each header is {@code NAME: VALUE}. */
     public Webhook(URI url, List<String> given) {
@@ -94,14 +99,19 @@ public final class Webhook implements Sink {
         var body = new ByteBuilder();
         events.forEach(event -> Sink.addLine(event, body));
         int status = post(body);
-        if (status / 100 != 2) {
+        if (status == HttpStatus.SC_REQUEST_TOO_LONG) {
+            mostEvents = Math.max(1, events.size() / 2);
+            throw new IOException("the webhook answered with status 413, so " + body.size() + " bytes are too many");
+        } else if (status / 100 != 2) {
             throw new IOException("the webhook answered with status " + status);
+        } else if (events.size() == mostEvents) {
+            mostEvents = Math.min(EVENTS_PER_REQUEST, mostEvents + 1);
         }
     }
 
     @Override
     public int mostAtOnce() {
-        return EVENTS_PER_REQUEST;
+        return mostEvents;
     }
 
     @Override
@@ -127,9 +137,17 @@ public final class Webhook implements Sink {
         var late = new CompletableFuture<Boolean>();
         var unused = late.completeOnTimeout(true, TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                 .thenRunAsync(post::cancel);
+        var status = new AtomicInteger();
         try {
-            return client.execute(post, HttpResponse::getCode);
+            return client.execute(post, answer -> {
+                status.set(answer.getCode());
+                var unusedToo = late.completeOnTimeout(true, BODY_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+                return answer.getCode();
+            });
         } catch (IOException failure) {
+            if (status.get() != 0) {
+                return status.get();
+            }
             throw new IOException(
                     late.isDone()
                             ? "the webhook has not answered in " + TIMEOUT.toSeconds() + " s"

@@ -4,15 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.starling.api.v1.FenceEvent;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +38,40 @@ class WebhookTest {
     @ValueSource(strings = {"Transfer-Encoding: identity", "Content-Length: 0\r\nContent-Length: 0"})
     void a200CountsHoweverItsBodyIsFramed(String header) throws Exception {
         assertThat(post("", "200 OK\r\n" + header)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Content-Length: 100\r\n\r\ncut off", "Transfer-Encoding: chunked\r\n\r\nno chunk"})
+    void andThoughItsBodyIsBroken(String rest) throws Exception {
+        assertThat(post("", "200 OK\r\n" + rest)).isNotEmpty();
+    }
+
+    @Test
+    void postsShrinkToWhatItTakesAndBringEachEventOnceInOrder() throws Exception {
+        List<String> taken = new CopyOnWriteArrayList<>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            List<String> lines = new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList();
+            boolean fits = lines.size() <= 300;
+            taken.addAll(fits ? lines : List.of());
+            exchange.sendResponseHeaders(fits ? 204 : 413, -1);
+            exchange.close();
+        });
+        server.start();
+        List<FenceEvent> events = IntStream.range(0, 2500)
+                .mapToObj(id -> FenceEvent.newBuilder().setId("" + id).build())
+                .toList();
+        List<String> retries = new ArrayList<>();
+
+        try (var webhook = new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), List.of())) {
+            assertThat(Forwarding.deliver(webhook, events, () -> retries.size() == 2, retries::add)).isTrue();
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(taken)
+                .map(line -> line.replaceAll(".*\"id\":\"([0-9]+)\".*", "$1"))
+                .isEqualTo(events.stream().map(FenceEvent::getId).toList());
     }
 
     @Test
