@@ -78,7 +78,8 @@ class FenceFileTest {
     void takesWgs84HoweverItIsNamed(String crs) throws IOException {
         String feature = point("a", 10).replace("'type'", "'crs':" + crs + ",'type'");
 
-        assertThat(read("{'crs':" + crs + ",'features':[" + feature + "]}", "tolls")).hasSize(1);
+        assertThat(read("{'crs':" + crs + ",'features':[" + feature + "]}", "tolls"))
+                .hasSize(1);
     }
 
     @Test

@@ -51,7 +51,9 @@ class WebhookTest {
         List<String> taken = new CopyOnWriteArrayList<>();
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> {
-            List<String> lines = new String(exchange.getRequestBody().readAllBytes(), UTF_8).lines().toList();
+            List<String> lines = new String(exchange.getRequestBody().readAllBytes(), UTF_8)
+                    .lines()
+                    .toList();
             boolean fits = lines.size() <= 300;
             taken.addAll(fits ? lines : List.of());
             exchange.sendResponseHeaders(fits ? 204 : 413, -1);
@@ -63,8 +65,10 @@ class WebhookTest {
                 .toList();
         List<String> retries = new ArrayList<>();
 
-        try (var webhook = new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), List.of())) {
-            assertThat(Forwarding.deliver(webhook, events, () -> retries.size() == 2, retries::add)).isTrue();
+        try (var webhook =
+                new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), List.of())) {
+            assertThat(Forwarding.deliver(webhook, events, () -> retries.size() == 2, retries::add))
+                    .isTrue();
         } finally {
             server.stop(0);
         }

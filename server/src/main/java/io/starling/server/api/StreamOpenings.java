@@ -17,6 +17,7 @@ final class StreamOpenings extends ChannelInboundHandlerAdapter {
     private static final String POST = "POST " + WatchStream.PATH + " ";
     private static final String POST_WITH_PARAMETERS = "POST " + WatchStream.PATH + "?";
     private static final String GET = "GET " + WatchStream.PATH;
+    private static final String EVENTS = "GET /v1/events?";
 
     private final Channel gateway;
 
@@ -44,6 +45,9 @@ final class StreamOpenings extends ChannelInboundHandlerAdapter {
             if (!startOf((ByteBuf) bytes).startsWith(GET)) { // A WebSocket gets pings.
                 AckTimeout.set(context.channel());
             }
+        } else if (((ByteBuf) bytes).readableBytes() >= POST.length()
+                && startOf((ByteBuf) bytes).startsWith(EVENTS)) {
+            AckTimeout.set(context.channel());
         }
         context.fireChannelRead(bytes);
     }

@@ -152,7 +152,8 @@ public final class EventLog {
         EventRecord record = unwritten.build();
         unwritten.clearRuns();
         unwrittenBytes = 0;
-        if (own != null && (own.through != record.getAfter() || store.isFull(own.bytes, record.getThrough() - ownSince))) {
+        if (own != null
+                && (own.through != record.getAfter() || store.isFull(own.bytes, record.getThrough() - ownSince))) {
             close(own);
         }
         if (own == null) {

@@ -19,6 +19,7 @@ import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.FenceJson;
 import io.starling.server.api.json.FenceReader;
+import io.starling.server.net.AckTimeout;
 import java.io.IOException;
 import java.util.Iterator;
 
@@ -96,6 +97,7 @@ final class FenceCalls {
                         .setAfter(UrlParameters.text(exchange.request, AFTER))
                         .build());
         exchange.whenOver(events::close);
+        exchange.channel.post(() -> AckTimeout.set(exchange.channel));
         follow(exchange, events, UrlParameters.text(exchange.request, AFTER).equals("now"));
     }
 

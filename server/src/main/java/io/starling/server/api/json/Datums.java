@@ -12,8 +12,9 @@ public final class Datums {
     public static final String MEMBER = "crs";
 
     /** WGS 84, and the national datums that agree with it to a few metres, such as NAD83, ETRS89 and GDA2020. */
-    private static final String LIKE_GPS = "CRS:?8[34]h?|(GCS_)?WGS[ _-]?(19)?84|4326|4979|4269|4152|4759|6318|4617|4258"
-            + "|4937|4171|4619|4283|7844|4167|4612|6668|4674|4490|4737|4148";
+    private static final String LIKE_GPS =
+            "CRS:?8[34]h?|(GCS_)?WGS[ _-]?(19)?84|4326|4979|4269|4152|4759|6318|4617|4258"
+                    + "|4937|4171|4619|4283|7844|4167|4612|6668|4674|4490|4737|4148";
 
     /** One of those ends a name, a URN or a URL. A system of heights may follow, or the format that a link asks for. */
     private static final Pattern NAME_LIKE_GPS = Pattern.compile(
