@@ -75,6 +75,7 @@ public final class Exchange implements Budget.Holder {
     private volatile long bodyAwaitedSince = Budget.NOT_WAITING;
     private volatile long lineAwaitedSince = Budget.NOT_WAITING;
     private volatile long frameAwaitedSince = Budget.NOT_WAITING;
+    private volatile long readerAwaitedSince = Budget.NOT_WAITING;
     private long hungrySince = Budget.NOT_WAITING;
     private volatile boolean offLoop;
     private volatile @Nullable Scope scope;
@@ -165,7 +166,12 @@ public final class Exchange implements Budget.Holder {
 
     @Override
     public long waitingSince() {
-        return Longs.min(bodyAwaitedSince, lineAwaitedSince, frameAwaitedSince, response.waitingSince());
+        return Longs.min(bodyAwaitedSince, lineAwaitedSince, frameAwaitedSince, readerAwaitedSince, response.waitingSince());
+    }
+
+    /** Since when lines have been kept back for a reader who is behind, or {@link Budget#NOT_WAITING}. */
+    public void setReaderAwaited(long sinceNanos) {
+        readerAwaitedSince = sinceNanos;
     }
 
     /** For a response that has begun and can still end with a reason. */

@@ -40,7 +40,9 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     final Workers workers;
     private final ServerCall<?, ByteString> call;
     private final Metadata headers;
-    private final ArrayDeque<ByteString> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private volatile long oldestNanos = Budget.NOT_WAITING;
+    private volatile long transmittedBytes;
     private volatile long waitingBytes;
     private volatile long waitingSince = Budget.NOT_WAITING;
     private boolean headersSent;
@@ -60,6 +62,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             return scope.ports;
         }
     }
+
+    private record Waiting(ByteString message, long sinceNanos) {}
 
     Call(Start start) {
         scope = start.scope();
@@ -92,6 +96,11 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Called without a lock after waiting messages have left. */
     void drained() {}
 
+    /** What to send in place of a message that has waited since then. */
+    ByteString afterWait(ByteString message, long sinceNanos) {
+        return message;
+    }
+
     /** Called once, when the call is over for whatever reason. */
     void release() {}
 
@@ -112,6 +121,15 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
 
     final long waitingBytes() {
         return waitingBytes;
+    }
+
+    /** When the first of the waiting messages came, or {@link Budget#NOT_WAITING}. */
+    final long oldestNanos() {
+        return oldestNanos;
+    }
+
+    final long transmittedBytes() {
+        return transmittedBytes;
     }
 
     final boolean isClosed() {
@@ -143,7 +161,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             return;
         }
         onFull();
-        waiting.add(ByteString.copyFrom(message.asReadOnlyByteBuffer()));
+        waiting.add(new Waiting(ByteString.copyFrom(message.asReadOnlyByteBuffer()), memory.nanos()));
+        oldestNanos = waiting.getFirst().sinceNanos;
         long bytes = message.size() + (long) OVERHEAD_BYTES;
         waitingBytes += bytes;
         if (!memory.add(bytes) && waitingBytes > FREE_BYTES) {
@@ -278,7 +297,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         }
     }
 
-    private void transmit(ByteString message) {
+    private synchronized void transmit(ByteString message) {
+        transmittedBytes += message.size();
         call.sendMessage(message);
         if (message.size() > TRANSPORT_BYTES) {
             onFull();
@@ -312,12 +332,13 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             stalledBytes = 0;
         }
         while (!closed && !waiting.isEmpty() && call.isReady()) {
-            ByteString message = waiting.remove();
-            long bytes = message.size() + (long) OVERHEAD_BYTES;
+            Waiting next = waiting.remove();
+            long bytes = next.message.size() + (long) OVERHEAD_BYTES;
             waitingBytes -= bytes;
             memory.give(bytes);
-            transmit(message);
+            transmit(afterWait(next.message, next.sinceNanos));
         }
+        oldestNanos = waiting.isEmpty() ? Budget.NOT_WAITING : waiting.getFirst().sinceNanos;
         if (!waiting.isEmpty()) {
             onFull();
         }

@@ -1,13 +1,18 @@
 package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
+import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.QueryRules;
+import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Standstill;
+import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.Readiness;
+import io.starling.server.net.SendQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber {
     /** The gateway holds results back long before this, so only a client that never reads its receipts gets here. */
     private static final int MOST_WAITING_BYTES = 32 << 20;
+
+    /** Left alone, the kernel would hold the client's whole window for a narrow link. */
+    private static final int MOST_UNSENT_BYTES = 128 << 10;
 
     private QueryPort.@Nullable Stream stream;
     private final AtomicBoolean paused = new AtomicBoolean();
@@ -24,6 +32,8 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     WatchCall open(QueryPort queries) {
+        Connection connection = connection();
+        connection.post(() -> SendQueue.limit(connection, MOST_UNSENT_BYTES));
         Readiness.objection(queries, connection()).ifPresentOrElse(this::ended, () -> stream = queries.open(this));
         return this;
     }
@@ -63,7 +73,32 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
 
     @Override
     public long backlogBytes() {
-        return Standstill.backlogBytes(waitingSince(), memory.nanos(), waitingBytes());
+        long oldest = oldestNanos();
+        long now = memory.nanos();
+        return oldest != Budget.NOT_WAITING && Standstill.isLate(oldest, now)
+                ? Standstill.ENDLESS_BYTES
+                : Standstill.backlogBytes(waitingSince(), now, waitingBytes());
+    }
+
+    @Override
+    public long takenBytes() {
+        return transmittedBytes();
+    }
+
+    @Override
+    ByteString afterWait(ByteString message, long sinceNanos) {
+        if (!Standstill.isLate(sinceNanos, memory.nanos())) {
+            return message;
+        }
+        try {
+            WatchFrame.Builder frame = WatchFrame.newBuilder().mergeFrom(message).setStale(true);
+            if (frame.hasProgress()) {
+                frame.getProgressBuilder().setStale(true);
+            }
+            return frame.build().toByteString();
+        } catch (InvalidProtocolBufferException broken) {
+            throw new IllegalStateException("The gateway sent a damaged frame", broken);
+        }
     }
 
     @Override

@@ -1,13 +1,21 @@
 package io.starling.server.api.guard;
 
+import io.starling.cluster.sources.WatermarkTimes;
 import java.util.concurrent.TimeUnit;
 
-/** The gateway would queue a megabyte before it took a reader for slow. One who takes nothing is so now. */
+/** Judges by time what waits for a reader. The gateway would queue a megabyte before it took one for slow. */
 public final class Standstill {
     private static final long NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long ENDLESS_BYTES = 1L << 50;
+    
+    /** The backlog that has the gateway merge changes at once. */
+    public static final long ENDLESS_BYTES = 1L << 50;
 
     private Standstill() {}
+
+    /** Whether a frame that the gateway made at that time can no longer be called fresh. */
+    public static boolean isLate(long madeNanos, long nowNanos) {
+        return nowNanos - madeNanos >= WatermarkTimes.STALE_NANOS;
+    }
 
     /** What to tell the gateway of a stream that has waited for its reader since then, as a {@link Budget.Holder} says. */
     public static long backlogBytes(long sinceNanos, long nowNanos, long waitingBytes) {

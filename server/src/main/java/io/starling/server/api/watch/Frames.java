@@ -11,6 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Frames {
     private static final int LEAST_KEPT_BYTES = 256;
 
+    /** When the last was added. */
+    long newestNanos;
+
     private final ByteBuilder bytes = new ByteBuilder();
     private final IntArrayList starts = new IntArrayList(2);
     private final Fields field = new Fields();

@@ -11,6 +11,9 @@ final class Newsroom {
     /** Lists that have held more are dropped, so that one large result does not keep its memory. */
     private static final int MOST_KEPT_MEMBERS = 64;
 
+    /** Whether what is told now has waited too long to be fresh. */
+    boolean late;
+
     private final List<News> all = new ArrayList<>(1);
     private ResultLines lines = new ResultLines();
     private int used;
@@ -60,6 +63,7 @@ final class Newsroom {
         News news = all.get(index);
         HeldResult result = news.result;
         if (result != null) {
+            news.stale |= late;
             lines.write(result, news, output);
             result.news = HeldResult.NO_NEWS;
         }

@@ -6,8 +6,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Ends a WebSocket whose peer has vanished. The kernel would take a quiet stream's lines for many minutes, while its
- * queries counted against their space's limit. Only the event loop uses it.
+ * A WebSocket's pings. They tell how far its peer has read, and end it if that has vanished: the kernel would take a quiet
+ * stream's lines for many minutes, while its queries counted against their space's limit. Only the event loop uses it.
  */
 final class Pulse {
     private static final long ASK_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -16,21 +16,37 @@ final class Pulse {
     /** A slow reader meets a ping only after the lines before it, and gets one more for each so many bytes of them. */
     private static final int BYTES_PER_PING = 5_000;
 
+    /** A slower answer says more of the reader than of its link. */
+    private static final long LONGEST_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Exchange exchange;
+    private Runnable ping = () -> {};
+    private long pingedNanos;
     private long quietSince;
     private int unanswered;
     private long sentWhenHeard;
     private long bytesBeforePing;
+
+    private long probedNanos = Budget.NOT_WAITING;
+    private long sentWhenProbed;
+    private long tripNanos = LONGEST_TRIP_NANOS;
+
+    /** What came before the last probe that was answered, or 0. */
+    private long readBytes;
 
     Pulse(Exchange exchange) {
         this.exchange = exchange;
     }
 
     /** Takes what sends a ping, which every peer must answer. */
-    void start(Runnable ping) {
+    void start(Runnable sendPing) {
+        ping = () -> {
+            pingedNanos = exchange.memory.nanos();
+            sendPing.run();
+        };
         onSignOfLife();
         Future<?> timer =
-                exchange.channel.eventLoop().scheduleWithFixedDelay(() -> check(ping), 1, 1, TimeUnit.SECONDS);
+                exchange.channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
         var unused = exchange.channel.closeFuture().addListener(closed -> timer.cancel(false));
     }
 
@@ -40,21 +56,50 @@ final class Pulse {
         sentWhenHeard = exchange.response.leftBytes();
     }
 
-    private void check(Runnable ping) {
+    /** One is under way at a time, so that any pong answers it. */
+    void probe() {
+        if (probedNanos == Budget.NOT_WAITING) {
+            probedNanos = exchange.memory.nanos();
+            sentWhenProbed = exchange.response.leftBytes();
+            ping.run();
+        }
+    }
+
+    void onPong() {
+        if (probedNanos != Budget.NOT_WAITING) {
+            tripNanos = Math.min(tripNanos, exchange.memory.nanos() - probedNanos);
+            probedNanos = Budget.NOT_WAITING;
+            readBytes = sentWhenProbed;
+        }
+    }
+
+    /** Not from a peer that has never sent one, nor while it may be among the bytes that the node has yet to read. */
+    boolean awaitsPong() {
+        return probedNanos != Budget.NOT_WAITING && readBytes != 0 && !exchange.channel.hasUnreadBytes();
+    }
+
+    /** The least time that a pong has taken. */
+    long tripNanos() {
+        return tripNanos;
+    }
+
+    private void check() {
         // The gateway judges a reader whose lines wait, and one that is not read cannot be heard.
         if (exchange.response.waitingSince() != Budget.NOT_WAITING || !exchange.hasRoomForContent()) {
             onSignOfLife();
         } else if (exchange.memory.nanos() - quietSince >= ASK_NANOS) {
             quietSince = exchange.memory.nanos();
             if (unanswered == 0) {
-                bytesBeforePing =
-                        Math.min(exchange.response.leftBytes() - sentWhenHeard, 2L * WatchStream.SOCKET_BYTES);
+                long unreadBytes = exchange.response.leftBytes() - (readBytes == 0 ? sentWhenHeard : readBytes);
+                bytesBeforePing = Math.min(unreadBytes, 2L * WatchStream.SOCKET_BYTES);
             }
             if (unanswered++ < MOST_UNANSWERED + bytesBeforePing / BYTES_PER_PING) {
                 ping.run();
             } else {
                 exchange.channel.abortAfter(0);
             }
+        } else if (exchange.memory.nanos() - pingedNanos >= ASK_NANOS && awaitsPong()) {
+            ping.run(); // A peer may drop a pong while it is busy sending.
         }
     }
 }

@@ -5,6 +5,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.Standstill;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class Rounds {
     /** For the reader to take the last word. */
     private static final int PARTING_SECONDS = 5;
 
+    /** Nothing tells when a socket has sent what it held. */
+    private static final int RETRY_MS = 50;
+
     interface Writer {
         /** With a last word, the stream ends after these frames. */
         void write(Frames frames, @Nullable String lastWord) throws IOException;
@@ -32,12 +36,15 @@ final class Rounds {
     private final Writer writer;
     private final Runnable run = this::run;
     private final Runnable round = this::round;
+    private final ReaderPace pace;
     private Frames filling = new Frames();
     private Frames taken = new Frames();
     private volatile long backlogBytes;
     private long countedBytes;
     private boolean taskDue;
     private boolean choreDue;
+    private boolean retryDue;
+    private @Nullable Runnable afterRound;
     private @Nullable String lastWord;
     private @Nullable String takenLastWord;
 
@@ -49,6 +56,7 @@ final class Rounds {
         this.connection = exchange.channel;
         this.lines = lines;
         this.writer = writer;
+        pace = new ReaderPace(exchange);
     }
 
     void start() {
@@ -71,6 +79,7 @@ final class Rounds {
         }
         int before = filling.bytes();
         filling.add(frame);
+        filling.newestNanos = exchange.memory.nanos();
         int bytes = filling.bytes() - before;
         if (!recount() && backlogBytes > Exchange.LIGHT_BYTES) {
             end(exchange.memory.refusal());
@@ -107,6 +116,24 @@ final class Rounds {
         }
     }
 
+    /** Whether the reader is ready for a round. If not, it is asked again, since the gateway may have stopped adding. */
+    private boolean isAdmitted() {
+        if (pace.admitsRound()) {
+            afterRound = pace.isProbeDue() ? pace::probe : null;
+            return true;
+        }
+        if (!retryDue && connection.isActive()) {
+            retryDue = true;
+            var unused = connection.eventLoop().schedule(this::retry, RETRY_MS, TimeUnit.MILLISECONDS);
+        }
+        return false;
+    }
+
+    private void retry() {
+        retryDue = false;
+        connection.postChore(run);
+    }
+
     private void run() {
         synchronized (this) {
             taskDue = false;
@@ -119,6 +146,8 @@ final class Rounds {
                     return;
                 }
                 filling = new Frames();
+            } else if (lastWord == null && !isAdmitted()) {
+                return;
             }
             writing = true;
             Frames empty = taken;
@@ -136,6 +165,9 @@ final class Rounds {
     private void round() {
         exchange.guarded(() -> writer.write(taken, takenLastWord));
         if (takenLastWord == null) {
+            if (afterRound != null) {
+                connection.post(afterRound);
+            }
             onWritten();
         } else {
             dropFrames();

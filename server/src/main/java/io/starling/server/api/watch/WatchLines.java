@@ -81,6 +81,11 @@ final class WatchLines {
         return countedBytes;
     }
 
+    /** While it is set, every line says that it is stale. */
+    void setLate(boolean late) {
+        newsroom.late = late;
+    }
+
     /** Frees the results now, since the connection may stay for a while. */
     void abandon() {
         results = new HeldResult[1];
@@ -264,7 +269,7 @@ final class WatchLines {
     }
 
     private void tellProgress(LineOutput output, Progress progress) throws IOException {
-        output.next().add(PROGRESS).whole(progress.getSnapshot()).add(progress.getStale() ? STALE : FRESH);
+        output.next().add(PROGRESS).whole(progress.getSnapshot()).add(progress.getStale() || newsroom.late ? STALE : FRESH);
         boolean first = true;
         for (int i = 0; i < progress.getExceptCount(); i++) {
             HeldResult held = numbered(progress.getExcept(i));

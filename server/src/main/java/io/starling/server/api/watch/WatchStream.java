@@ -13,6 +13,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
+import io.starling.server.api.guard.Standstill;
 import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
@@ -192,7 +193,11 @@ public final class WatchStream implements QueryPort.Subscriber {
             heard = true;
             streams.onStarted(this);
         }
-        LineOutput output = new LineOutput(exchange.response::send);
+        noteWait(frames);
+        LineOutput output = new LineOutput((piece, length) -> {
+            exchange.response.send(piece, length);
+            noteWait(frames);
+        });
         if (!saidLeaving && leaving.getAsBoolean()) {
             saidLeaving = true;
             output.next().add(ByteBuilder.ascii("{\"leaving\":true}\n"));
@@ -213,6 +218,10 @@ public final class WatchStream implements QueryPort.Subscriber {
             exchange.response.closeAfterwards();
             output.finish(exchange.response::end);
         }
+    }
+
+    private void noteWait(Frames frames) {
+        lines.setLate(Standstill.isLate(frames.newestNanos, exchange.memory.nanos()));
     }
 
     public String space() {

@@ -53,7 +53,7 @@ public final class WebSocket extends ChannelDuplexHandler {
 
     private final HttpRequest request;
     private final Exchange exchange;
-    private final Pulse pulse;
+    final Pulse pulse;
 
     /** Set by the handshake. What is written from here passes HTTP's encoder by, which stays until its response has left. */
     private @Nullable ChannelHandlerContext frames;
@@ -100,8 +100,11 @@ public final class WebSocket extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (!(message instanceof WebSocketFrame frame) || frame instanceof PongWebSocketFrame) {
-            ReferenceCountUtil.release(message); // Also the end of the request, which is none.
+        if (!(message instanceof WebSocketFrame frame)) {
+            ReferenceCountUtil.release(message); // The end of the request, which is none.
+        } else if (frame instanceof PongWebSocketFrame) {
+            frame.release();
+            pulse.onPong();
         } else if (frame instanceof CloseWebSocketFrame) {
             if (closing) {
                 frame.release();
@@ -138,7 +141,11 @@ public final class WebSocket extends ChannelDuplexHandler {
             new Handshaker().handshake(context.channel(), whole, null, promise);
             // Only now, since the handshake's own response comes through here.
             frames = context.pipeline().context(WebSocketFrameEncoder.class);
-            pulse.start(() -> context.writeAndFlush(new PingWebSocketFrame()));
+            pulse.start(() -> {
+                if (!closing) {
+                    context.writeAndFlush(new PingWebSocketFrame());
+                }
+            });
         } else if (frames == null || !(message instanceof HttpContent piece)) {
             context.write(message, promise);
         } else if (closing) {

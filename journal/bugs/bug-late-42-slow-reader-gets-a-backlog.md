@@ -1,0 +1,26 @@
+# late-42: a steady but slow reader got old lines that were not stale
+
+**Found by** the independent test of 0.7.0's reports, run by a model.
+
+**How it showed.** A WebSocket reader took five lines a second of a stream that made thirty. Its lines were soon 88 s old, with `"stale":false`.
+
+**Cause.** A reader counted as slow only by bytes: once the socket refused more, or a megabyte of frames waited. A quiet stream needs minutes to fill the buffers on its way, and what is in them can be neither merged nor marked.
+
+**Fix.** Readers are judged by time.
+
+| Way | What the node sees | What it does |
+|---|---|---|
+| WebSocket | A ping follows a round every 200 ms. Its pong says that the peer's library has read that far. | If it is 200 ms later than the link explains, `ReaderPace` keeps rounds back until all has been read. They merge meanwhile. |
+| HTTP, and a peer that never answers pings | Whether the socket has sent what it held 200 ms ago (`SendQueue`) | The same |
+| gRPC | How long the oldest frame has waited for the client's window. The socket holds 128 kB unsent at most. | After 500 ms the gateway merges. |
+
+On all three, a line or frame that has waited in the node for 500 ms is marked stale.
+
+**What is left.** The node cannot see into a reader's own buffers: the socket's, gRPC's window, a library's queue, or a proxy's. They are bounded in bytes, and only the reader's pings show their delay.
+
+**Not chosen.** Fewer progress lines would only move the limit: the promised ten a second are too many for this reader, and each line that is left out delays a pong.
+A low mark for unsent bytes is too coarse for HTTP, since Linux still fills its last packet buffer, of up to 64 kB. Letting the stream go on at the first late pong keeps twice as many lines in flight.
+
+**Cost.** Five pings a second on each WebSocket, and five calls to the kernel on each HTTP stream.
+
+**Test.** `SlowReadersTest`. Its four cases of a backlog fail when no round is kept back and no line is marked.
