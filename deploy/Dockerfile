@@ -11,6 +11,7 @@ ENV PATH=/opt/starling/bin:$PATH
 ENV XDG_STATE_HOME=/var/lib/starling-notes
 USER 10001:10001
 # The second is for the notes by which a node notices that the first was rolled back or swapped.
+# Give a container that does not keep it STARLING_CLUSTER_ID, or it will not start on a used folder.
 VOLUME /var/lib/starling /var/lib/starling-notes
 # Clients, then other nodes.
 EXPOSE 7000 7100

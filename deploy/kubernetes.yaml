@@ -98,8 +98,8 @@ spec:
             # Kubernetes copies this label from the machine, from version 1.35 on.
             - name: ZONE
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
-            # Put the id that `starling init` prints into this map. From its next start on, a pod then refuses the
-            # volume of another cluster, and founds no second one if its own volume is lost.
+            # Put the id that `starling init` prints into this map. A pod that is replaced needs it to start. It then
+            # refuses the volume of another cluster, and founds no second one if its own volume is lost.
             - name: STARLING_CLUSTER_ID
               valueFrom: {configMapKeyRef: {name: starling-cluster, key: id, optional: true}}
             # The root is read-only. Notes that are kept here last as long as the pod.

@@ -16,4 +16,6 @@ just the inputs of a first start. Three seeds avoid both, since none of them eve
 **Looked at again.** A cluster of one could ask its operator at each restart, but a cluster of one must survive a power cut by itself. A node could refuse to start with `--found` once it has grown,
 but that helps only if it restarts before the loss, and turns a harmless restart into an outage. A longer wait for a call changes nothing for a node that is cut off. None was built.
 
-**Tests.** `RaftConsensusTest.aSoleSeedWhoseClusterHasGrownFoundsNoOther`. `LimitsTest` is expected to fail for the rest.
+**Ended for new clusters in 0.8.0.** The two runs cannot be told apart, so [the second is refused](../735-a-lone-cluster-stays-alone.md). Clusters that have grown already, and sole survivors of `recover`, keep the assumption.
+
+**Tests.** `LoneClusterTest`, of which three cases failed before, and `LoneNodeIT`. `LimitsTest` asserts what a rolled-back survivor does.

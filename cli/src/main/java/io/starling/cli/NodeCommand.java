@@ -135,7 +135,8 @@ final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--open",
-            description = "Listens beyond loopback without TLS or tokens. Anyone there can do anything.")
+            description = "Listens beyond loopback without TLS or tokens. Anyone there can do anything, and a client"
+                    + " without the cluster's id cannot tell it from another at the same addresses.")
     boolean open;
 
     @Option(names = "--log", paramLabel = "FILE", description = "Logs to FILE.0 and FILE.1, 8 MB each, not to stderr.")

@@ -1,5 +1,7 @@
 package io.starling.cli.local;
 
+import com.google.common.collect.Streams;
+import io.starling.cluster.env.Level;
 import io.starling.server.disk.OwnerOnly;
 import java.io.File;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.util.Optional;
 /** One node's folder, and the process that runs in it. */
 record LocalNode(Path folder) {
     private static final int SHOWN_LINES = 25;
+    private static final String ID_PREFIX = "cluster-";
 
     static LocalNode of(Path cluster, int node) {
         return new LocalNode(cluster.resolve("node-" + node));
@@ -45,9 +48,7 @@ record LocalNode(Path folder) {
                 .redirectOutput(folder.resolve("out").toFile());
         builder.environment().putAll(launch.environment());
         builder.environment().remove("STARLING_CLUSTER_ID"); // It is meant for the user's commands.
-        // The nodes' notes go away with the cluster's folder.
-        builder.environment()
-                .putIfAbsent("XDG_STATE_HOME", folder.resolveSibling("notes").toString());
+        builder.environment().put("XDG_STATE_HOME", stateHome());
         Process process = builder.start();
         Files.writeString(folder.resolve("pid"), process.pid() + "\n");
         return process;
@@ -61,12 +62,28 @@ record LocalNode(Path folder) {
         return Path.of(home, "bin", "starling").toString();
     }
 
-    boolean hasBeenMember() throws IOException {
-        try (var ids = Files.newDirectoryStream(data().resolve("agent"), "cluster-*")) {
-            return ids.iterator().hasNext();
+    /** By default, the nodes' notes go away with the cluster's folder. */
+    String stateHome() {
+        return System.getenv()
+                .getOrDefault("XDG_STATE_HOME", folder.resolveSibling("notes").toString());
+    }
+
+    /** The id of the cluster whose member it has been. */
+    Optional<String> clusterId() throws IOException {
+        try (var ids = Files.newDirectoryStream(data().resolve("agent"), ID_PREFIX + "*")) {
+            return Streams.stream(ids)
+                    .findFirst()
+                    .map(file -> file.getFileName().toString().substring(ID_PREFIX.length()));
         } catch (NoSuchFileException e) {
-            return false;
+            return Optional.empty();
         }
+    }
+
+    /** Whether the node, which has been its cluster's only member, would refuse a second. An earlier level is raised at its start. */
+    boolean staysAlone() throws IOException {
+        return clusterId().isPresent()
+                && !Files.readAllLines(data().resolve("identity"), StandardCharsets.ISO_8859_1)
+                        .contains("format=" + Level.SIX);
     }
 
     void forgetProcess() throws IOException {

@@ -3,6 +3,7 @@ package io.starling.cluster.agent;
 import static io.starling.model.Invariant.check;
 
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Notes;
 import io.starling.cluster.rescue.RescueFiles;
 import io.starling.model.ClusterId;
@@ -20,6 +21,7 @@ final class Affiliation {
     private final Notes notes;
     private final long named;
     private final long noted;
+    private final List<Long> former;
     private long stored;
 
     /**
@@ -33,7 +35,7 @@ final class Affiliation {
         stored = storedOn(disk);
         noted = notes.read(noteName()).orElse(0);
         // A survivor's flags and its note may still name the cluster as it was before a recovery.
-        List<Long> former = new RescueFiles(disk).formerIds();
+        former = new RescueFiles(disk).formerIds();
         this.named = former.contains(named) ? stored : named;
 
         check(
@@ -50,6 +52,21 @@ final class Affiliation {
                 ClusterId.text(stored),
                 ClusterId.text(noted),
                 notes.place(noteName()));
+    }
+
+    /** Fails if only the folder says whose node this is. Below level 7 it may be of a release that needed no note. */
+    void checkVouchedFor(int level) {
+        check(
+                level < Level.SEVEN || named != 0 || noted != 0,
+                "This node's folder has the data of cluster %1$s, but the node has no note that it ran there, so the folder"
+                        + " may be of an earlier cluster. If that is the id which `starling init` printed, start the node"
+                        + " with --cluster-id %1$s. To keep the note %2$s, set XDG_STATE_HOME to a lasting folder.",
+                ClusterId.text(stored),
+                notes.place(noteName()));
+    }
+
+    boolean isRecovered() {
+        return !former.isEmpty();
     }
 
     /** 0 if the folder has no cluster's data. */
@@ -81,9 +98,9 @@ final class Affiliation {
         return noted;
     }
 
-    /** Is durable on return. A node that is given its cluster's id needs no note, but must not keep a wrong one. */
+    /** Is durable on return. */
     void join(long cluster) {
-        if (noted != cluster && (named == 0 || noted != 0)) {
+        if (noted != cluster) {
             notes.write(noteName(), cluster); // First, since a folder that is ahead of its note is refused.
         }
         if (stored == 0) {

@@ -121,6 +121,7 @@ public final class Agent implements Actor {
         affiliation = new Affiliation(env.disk(), env.notes(), settings.clusterId());
         restarted = affiliation.stored() != 0;
         if (restarted) {
+            affiliation.checkVouchedFor(env.level().current());
             affiliation.join(affiliation.stored());
         }
         founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);
@@ -206,6 +207,7 @@ public final class Agent implements Actor {
             case ASK_TIES -> founding.onQuestion(from, body.getAskTies());
             case TIES -> founding.onAnswer(from.node(), body.getTies());
             case FOREIGN -> warnOf(from.node(), body.getForeign());
+            case LONE -> founding.onRefusedBy(from.node());
             case HEARTBEAT, CALL, BODY_NOT_SET -> {}
         }
     }
@@ -331,6 +333,7 @@ public final class Agent implements Actor {
                 .setView(view.get().getVersion())
                 .setDrained(drainFile.isDrainedBy(border.cluster()))
                 .setRestarted(restarted)
+                .setRecovered(affiliation.isRecovered())
                 .setSources(sourcesFile.names().hash())
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));

@@ -1,5 +1,6 @@
 package io.starling.cluster.agent;
 
+import static io.starling.model.Invariant.check;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.InitReply;
@@ -82,6 +83,15 @@ final class Founding {
     void onCalledBy(long cluster) {
         callingCluster = cluster;
         calledNanos = env.nanos();
+    }
+
+    /** Stops the node, unless it has joined meanwhile. */
+    void onRefusedBy(String lone) {
+        check(
+                affiliation.stored() != 0,
+                "This node cannot join %s, whose cluster has never had a second member and admits none. To move to several"
+                        + " nodes, take a backup, make a new cluster with three --seeds, and restore the backup into it.",
+                lone);
     }
 
     void onJoined(long cluster) {

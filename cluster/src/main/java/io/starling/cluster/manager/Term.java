@@ -163,6 +163,8 @@ final class Term {
     private void onHeartbeat(String node, Heartbeat beat) {
         if (beat.getCluster() != 0 && beat.getCluster() != configuration.cluster()) {
             send(node, MemberMessage.newBuilder().setForeign(configuration.cluster()));
+        } else if (planner.membership.admission.refuses(beat)) {
+            send(node, MemberMessage.newBuilder().setLone(true));
         } else {
             boolean tookView = roll.of(node)
                     .filter(contact -> beat.getView() > contact.beat().getView())

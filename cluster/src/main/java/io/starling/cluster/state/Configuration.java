@@ -61,6 +61,7 @@ public final class Configuration {
     private long lastRegion;
     private int ledgerNodes;
     private boolean solo;
+    private boolean mayGrow;
     private String outage = STARTING;
     private long discardedAt;
 
@@ -101,6 +102,7 @@ public final class Configuration {
                 .setCluster(cluster)
                 .setLevel(level)
                 .setSolo(solo)
+                .setMayGrow(mayGrow)
                 .setOutage(outage)
                 .setDiscardedAt(discardedAt)
                 .setLastRegion(lastRegion)
@@ -124,6 +126,7 @@ public final class Configuration {
         level = Math.max(level, change.getLevel());
         cluster = change.hasCluster() ? change.getCluster() : cluster;
         solo = change.hasSolo() ? change.getSolo() : solo;
+        mayGrow |= change.getMayGrow();
         outage = change.hasOutage() ? change.getOutage() : outage;
         discardedAt = Math.max(discardedAt, change.getDiscardedAt());
         lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
@@ -293,6 +296,10 @@ public final class Configuration {
 
     public boolean solo() {
         return solo;
+    }
+
+    public boolean mayGrow() {
+        return mayGrow;
     }
 
     public String outage() {

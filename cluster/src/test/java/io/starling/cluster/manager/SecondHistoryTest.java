@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Preconditions;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -147,7 +148,7 @@ class SecondHistoryTest {
         cluster.world.expectStops(stop -> stop.node().equals(name(0)));
 
         trial.run();
-        founder.notes.lose();
+        cluster.rollNotesBack(0);
         cluster.start(0);
         cluster.world.runFor(millis(2_000));
 
@@ -174,7 +175,7 @@ class SecondHistoryTest {
         checkThatItWaitsOnThisFolder(cluster, older);
     }
 
-    @ParameterizedTest(name = "with its notes lost: {0}")
+    @ParameterizedTest(name = "with its notes rolled back too: {0}")
     @ValueSource(booleans = {false, true})
     void norBesideAPartnerWithoutAVoteThatWasStoppedAtThatTime(boolean notesLost) {
         var cluster = new TestCluster(SEEDS.subList(0, 2));
@@ -196,7 +197,7 @@ class SecondHistoryTest {
 
         older.run();
         if (notesLost) {
-            cluster.world.node(name(0)).notes.lose();
+            cluster.rollNotesBack(0);
         }
         IntStream.of(0, 1).forEach(cluster::start);
         cluster.world.runFor(millis(15_000));
@@ -280,7 +281,7 @@ class SecondHistoryTest {
         cluster.world.nodes().forEach(SimNode::powerLoss);
         cluster.world.node(name(1)).wipe();
         older.run();
-        cluster.world.node(name(0)).notes.lose();
+        cluster.rollNotesBack(0);
 
         IntStream.of(0, 1).forEach(cluster::start);
         cluster.world.runFor(millis(15_000));
@@ -351,10 +352,50 @@ class SecondHistoryTest {
     }
 
     @Test
-    void withNeitherTheyStopWhenTheRealClusterCallsAndDoNotStopThatOne() {
+    void andWhenTheyHaveNeither() {
+        TestCluster cluster = new TrialComesBack().cluster;
+        SEEDS.forEach(seed -> cluster.world.node(seed).notes.lose());
+
+        IntStream.range(0, 3)
+                .forEach(node -> assertThatThrownBy(() -> cluster.start(node)).hasMessageContaining("has no note"));
+    }
+
+    @Test
+    void nodesThatHaveLostTheirNotesNeedTheIdOnce() {
+        var cluster = new TestCluster(3);
+        cluster.place(100, 10);
+        long id = idOf(cluster);
+        SEEDS.forEach(seed -> cluster.world.node(seed).notes.lose());
+
+        for (long given : List.of(id, 0L)) {
+            cluster.clusterId = given;
+            cluster.world.nodes().forEach(SimNode::crash);
+            IntStream.range(0, 3).forEach(cluster::start);
+            cluster.world.runFor(millis(5_000));
+            assertThat(cluster.seqsNear(10)).hasSize(100);
+        }
+    }
+
+    @Test
+    void aFolderOfLevelSixNeedsNoNote() {
+        var cluster = new TestCluster(SEEDS);
+        cluster.level = () -> new Level("", Level.SIX, Level.SIX, level -> {});
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.await(s -> s.getProblemsCount() == 0);
+        cluster.world.node(name(0)).crash();
+        cluster.world.node(name(0)).notes.lose();
+
+        cluster.level = () -> new Level("", Level.SEVEN, Level.SIX, level -> {});
+        cluster.start(0);
+
+        cluster.await(s -> s.getProblemsCount() == 0);
+    }
+
+    @Test
+    void withTheTrialsNotesTooTheyStopWhenTheRealClusterCallsAndDoNotStopThatOne() {
         var mishap = new TrialComesBack();
         TestCluster cluster = mishap.cluster;
-        SEEDS.forEach(seed -> cluster.world.node(seed).notes.lose());
+        IntStream.range(0, 3).forEach(cluster::rollNotesBack);
         cluster.world.expectStops(stop -> SEEDS.contains(stop.node()));
 
         IntStream.range(0, 3).forEach(cluster::start);

@@ -13,6 +13,7 @@ import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Retention;
@@ -23,7 +24,9 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Unready;
+import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import io.starling.model.ClusterId;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -248,6 +251,21 @@ final class TestCluster {
         ask(
                 name(node),
                 DrainRequest.newBuilder().setNode(name(node)).setBrief(true).build());
+    }
+
+    void upgrade(int to) {
+        admin(0).upgrade(to, collectInto(new ArrayList<>()));
+        await(status -> status.getLevel() == to);
+    }
+
+    /** Leaves the node the notes of a machine that was rolled back with its folder: only the id of that folder's cluster. */
+    void rollNotesBack(int node) {
+        SimNode machine = world.node(name(node));
+        machine.notes.lose();
+        machine.disk(Address.AGENT).list().stream()
+                .filter(file -> file.startsWith("cluster-"))
+                .forEach(file -> machine.notes.write(
+                        "cluster-" + machine.notes.owner(), ClusterId.parse(file.substring("cluster-".length()))));
     }
 
     Optional<ClusterStatus> status(int node) {

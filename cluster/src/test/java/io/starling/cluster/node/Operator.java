@@ -12,6 +12,7 @@ import io.starling.cluster.env.Platform;
 import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.rescue.Survivors;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ import java.util.function.Supplier;
 public final class Operator {
     private final InitRequest request;
     private boolean founded;
+
+    /** Whether a sole seed starts as the one survivor of a recovery, since only such a cluster of one may grow. */
+    public boolean soleSeedHasSurvived = true;
 
     /** @param replaced the ids of clusters in which the nodes ran before */
     public Operator(String... replaced) {
@@ -42,7 +46,9 @@ public final class Operator {
 
     /** The same for a node that can be recovered. The task starts it again, once it has crashed for that. */
     public Node start(NodeSettings settings, SimNode machine, Level level, Runnable startAgain) {
-
+        if (soleSeedHasSurvived && settings.seeds().equals(List.of(settings.name()))) {
+            Survivors.mark(machine.disk(Address.AGENT));
+        }
         Agent.finishRecovery(settings, machine::disk);
         new FullDisk(machine.disk(Address.LEDGER), settings.events(), machine.heapBytes()).makeRoom();
         return onStarted(

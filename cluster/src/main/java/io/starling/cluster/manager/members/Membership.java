@@ -38,6 +38,8 @@ public final class Membership {
 
     private static final long UNPLANNED = Long.MAX_VALUE;
 
+    public final Admission admission;
+
     private final Configuration configuration;
     private final Roll roll;
     private final Health health;
@@ -61,6 +63,7 @@ public final class Membership {
     public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
+        admission = new Admission(configuration, roll, leader);
         health = new Health(configuration, roll, leader, nowNanos);
     }
 
@@ -268,8 +271,10 @@ public final class Membership {
         if (!losses.equals(configuration.losses())) {
             change.setLosses(Losses.newBuilder().addAllLosses(losses));
         }
+        admission.plan(change);
         for (Contact contact : roll.answering(nowNanos)) {
             if (!configuration.isMember(contact.node().getPeer())
+                    && admission.admits(contact.beat())
                     && Level.runsAt(contact.node().getNewestLevel(), configuration.level())) {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
