@@ -92,3 +92,15 @@ test('calls no node healthy while its own is frozen', async () => {
     [],
   );
 });
+
+test('marks both dead nodes once the majority is lost', async () => {
+  const { page } = views[0];
+  gateway.run.signal('SIGCONT');
+  const dead = nodes.filter((node) => node !== gateway);
+  for (const { run } of dead) run.signal('SIGKILL');
+  await shows(page, '#nodes .trouble small', /^no answer\|no answer$/);
+  assert.deepEqual(
+    await page.locator('#nodes .trouble div span').allTextContents(),
+    dead.map(({ name }) => name),
+  );
+});

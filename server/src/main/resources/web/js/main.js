@@ -114,9 +114,9 @@ async function pollStatus() {
     }
     started = true;
     return Math.max(STATUS_MS, STATUS_MS_PER_NODE * status.nodes.length);
-  } catch {
+  } catch (failure) {
     clearTimeout(overdue);
-    markStatus(true);
+    markStatus(true, failure.message);
     return STATUS_MS;
   }
 }
@@ -133,9 +133,9 @@ function describeCentre() {
   }
 }
 
-function markStatus(stale) {
+function markStatus(stale, refusal) {
   for (const part of [regions.pane, byId('totals'), byId('cluster')]) part.classList.toggle('stale', stale);
-  if (stale) showNoNodes();
+  if (stale) showNoNodes(refusal);
 }
 
 function markStale() {

@@ -7,6 +7,7 @@ const MOST_PROBLEMS = 4;
 const LATE_MS = 250;
 
 const known = new Map();
+let lastRefusal = '';
 
 const sum = (list, value) => list.reduce((total, each) => total + value(each), 0);
 
@@ -65,13 +66,23 @@ export function listNodes() {
   }
 }
 
-/** Without a status nothing is known of any node. */
-export function showNoNodes() {
+/** Without a status, all that is known of any node is in the last refusal, which names those that the cluster waits for. */
+export function showNoNodes(refusal = lastRefusal) {
+  lastRefusal = refusal;
+  const awaited = /It waits for (.*?)(?:, which|\.(?: |$))/.exec(refusal)?.[1].split(/,? /) ?? [];
   byId('nodes-note').textContent = 'no status';
-  for (const { name, title, detail } of known.values()) [title.textContent, detail.textContent] = [name, 'no status'];
+  for (const entry of known.values()) {
+    entry.trouble = awaited.includes(entry.name) ? 'no answer' : '';
+    entry.row.classList.toggle('trouble', entry.trouble !== '');
+    entry.title.textContent = entry.name;
+    entry.detail.textContent = entry.trouble || 'no status';
+  }
+  listNodes();
+  byId('problems').replaceChildren(...(refusal ? [element('li', '', refusal)] : []));
 }
 
 export function showNodes(status, regions) {
+  lastRefusal = '';
   const members = new Map(status.nodes.map((node) => [node.name, node]));
   const names = new Set([...members.keys(), ...status.lost.map((node) => node.name)]);
   [...names].toSorted(byName).forEach(rowOf);

@@ -27,6 +27,7 @@ final class StatusReport {
     private static final int LATE_MS = 250;
 
     private static final String SERVING = "serving";
+    private static final String DOWN = "down";
 
     private final ClusterStatus cluster;
     private final int mostRows;
@@ -50,8 +51,12 @@ final class StatusReport {
         table(
                 "nodes",
                 "NODE|ROLES|PLACE|STATE|COPIES|REGIONS|BUSY|BEHIND|MEMORY|RELEASE",
-                cluster.getNodesList().stream().sorted(Comparator.comparing(StatusReport::isWell)),
-                this::nodeRow);
+                Stream.concat(
+                        cluster.getLostList().stream().map(node -> nodeRow(node, DOWN)),
+                        cluster.getNodesList().stream()
+                                .sorted(Comparator.comparing(StatusReport::isWell))
+                                .map(node -> nodeRow(node, state(node)))),
+                Function.identity());
         table(
                 "gateways",
                 "GATEWAY|STREAMS|SLOW|QUERIES|ON BORDERS|LATE|AGE",
@@ -231,21 +236,21 @@ final class StatusReport {
         }
     }
 
-    private List<String> nodeRow(NodeStatus node) {
+    private List<String> nodeRow(NodeStatus node, String state) {
         List<String> roles = new ArrayList<>();
         if (node.getVoter()) {
             roles.add(node.getName().equals(cluster.getLeader()) ? "leader" : "voter");
         }
         // A gateway that is lost or leaves has the flag too, so that clients avoid it.
         boolean unlisted = node.getStandby() && (node.getSilentMs() >= LATE_MS || node.getDraining());
-        if (!node.getApi().isEmpty() && !unlisted) {
+        if (!node.getApi().isEmpty() && !unlisted && !state.equals(DOWN)) {
             roles.add(node.getStandby() ? "standby" : "gateway");
         }
         return List.of(
                 node.getName(),
                 roles.isEmpty() ? "-" : String.join(",", roles),
                 node.getZone().isEmpty() ? node.getMachine() : node.getZone() + "/" + node.getMachine(),
-                state(node),
+                state,
                 count(copiesOf(cluster, node)),
                 count(regionsOf(cluster, node)),
                 percent(busiest(node)),

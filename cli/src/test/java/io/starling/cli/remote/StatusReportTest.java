@@ -43,6 +43,14 @@ class StatusReportTest {
     }
 
     @Test
+    void listsALostVoterAsDown() {
+        cluster.addLost(
+                NodeStatus.newBuilder().setName("three").setApi("three:7000").setVoter(true));
+
+        assertThat(report(20)).containsPattern("\nthree +voter +down ");
+    }
+
+    @Test
     void namesTheDearestQueriesAndTheHostsOutOfReach() {
         cluster.getNodesBuilder(0)
                 .getGatewayBuilder()

@@ -11,10 +11,12 @@ import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Absence;
 import io.starling.cluster.wire.Bounds;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Loss;
@@ -75,13 +77,7 @@ final class StatusReport {
         status.addAllRegions(describeRegions());
         configuration.members().forEach(member -> status.addNodes(describe(member)));
         planner.drains.unfinished().forEach(node -> status.addNodes(describeUnfinished(node)));
-        for (Loss loss : configuration.losses()) {
-            if (configuration.member(Configuration.name(loss.getNode())) == null) {
-                status.addLost(identify(loss.getNode())
-                        .setSilentMs(
-                                Ints.saturatedCast(Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000))));
-            }
-        }
+        status.addAllLost(describeLost());
         var fences = new FenceSummary(roll, news.getSnapshot(), nowNanos);
         status.setFences(fences.status());
         List<String> problems = new Problems(configuration, roll, planner.membership, news)
@@ -101,6 +97,30 @@ final class StatusReport {
                                 .flatMap(List::stream)
                                 .toList());
         return status.addAllProblems(problems).build();
+    }
+
+    /** A loss lapses with its time, but an absence lasts for as long as the cluster waits for the node. */
+    private List<NodeStatus> describeLost() {
+        Map<String, NodeStatus.Builder> lost = new LinkedHashMap<>();
+        configuration.absences().stream()
+                .map(Absence::getNode)
+                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
+                .forEach(node -> lost.put(Configuration.name(node), describeLost(node, Membership.LOSS_MICROS)));
+        for (Loss loss : configuration.losses()) {
+            lost.put(
+                    Configuration.name(loss.getNode()),
+                    describeLost(loss.getNode(), news.getSnapshot() - loss.getSnapshot()));
+        }
+        return lost.values().stream()
+                .filter(node -> configuration.member(node.getName()) == null)
+                .map(NodeStatus.Builder::build)
+                .toList();
+    }
+
+    private NodeStatus.Builder describeLost(NodeRecord node, long goneMicros) {
+        return identify(node)
+                .setVoter(news.getVotersList().contains(Configuration.name(node)))
+                .setSilentMs(Ints.saturatedCast(Math.max(0, goneMicros / 1000)));
     }
 
     private List<String> complaints() {

@@ -173,6 +173,20 @@ class AbsentPlacesTest {
     }
 
     @Test
+    void aVoterIsListedForAsLongAsItIsAwaited() {
+        var cluster = new TestCluster(3);
+        cluster.world.node(name(2)).crash();
+
+        cluster.world.runFor(millis(11 * 60_000));
+
+        assertThat(cluster.await(s -> true).getLostList())
+                .singleElement()
+                .matches(node -> node.getName().equals(name(2)) && node.getVoter() && node.getSilentMs() >= 600_000);
+        cluster.start(2);
+        cluster.await(s -> s.getLostCount() == 0);
+    }
+
+    @Test
     void aMachineThatStillHasANodeIsNotCalledRetired() {
         var site = new Site("abcc", false);
         site.cluster.world.node(name(3)).crash();

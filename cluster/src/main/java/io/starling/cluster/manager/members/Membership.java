@@ -34,7 +34,7 @@ public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
     /** For this long, a majority must also be one of the cluster as it was before a loss. */
-    private static final long LOSS_MICROS = MINUTES.toMicros(10);
+    public static final long LOSS_MICROS = MINUTES.toMicros(10);
 
     private static final long UNPLANNED = Long.MAX_VALUE;
 
