@@ -121,7 +121,7 @@ public final class Agent implements Actor {
         affiliation = new Affiliation(env.disk(), env.notes(), settings.clusterId());
         restarted = affiliation.stored() != 0;
         if (restarted) {
-            affiliation.checkVouchedFor(env.level().current());
+            affiliation.checkVouchedFor(border.levelAtStart);
             affiliation.join(affiliation.stored());
         }
         founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);

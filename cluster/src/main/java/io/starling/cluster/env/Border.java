@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
  * elects a leader of this release only once most of its voters run this release.
  */
 public final class Border implements Spawner {
+    /** That of the folder, before any actor could raise it. */
+    public final int levelAtStart;
+
     private final Spawner platform;
     private final Level level;
 
@@ -29,6 +32,7 @@ public final class Border implements Spawner {
     public Border(Spawner platform, Level level) {
         this.platform = platform;
         this.level = level;
+        levelAtStart = level.current();
     }
 
     /** Takes the id of the node's cluster, or 0 if it may join any, and whether it has ever been a member. */

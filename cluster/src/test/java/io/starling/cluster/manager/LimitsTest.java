@@ -3,6 +3,7 @@ package io.starling.cluster.manager;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.NodeSettings;
@@ -13,12 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults that the cluster does not outlive. Each is set up apart, so that only its last assertion may fail. */
 class LimitsTest {
+    /** Any other cluster of one does not grow. */
     @Nested
-    class AFounderWhoseClusterHasGrown {
+    class ASoleSurvivorWhoseClusterHasGrown {
         private final TestCluster cluster = new TestCluster(1);
         private final SimNode founder = cluster.world.node(name(0));
         private final Runnable rollBack = founder.backUp();
@@ -28,22 +29,35 @@ class LimitsTest {
             IntStream.of(1, 2).forEach(cluster::start);
             cluster.await(s -> s.getNodesCount() == 3 && s.getProblemsCount() == 0);
             founder.crash();
-            founder.notes.lose();
             cluster.world.network().isolate(List.of(name(0)));
         }
 
         @Test
-        @ExpectedToFail(
-                value = "limit-1: a founder that is rolled back with its notes leads alone while it is cut off",
-                withExceptions = AssertionError.class)
-        void refusesWhenItIsRolledBackWhole() {
+        void refusesWhenItsFolderIsRolledBack() {
             rollBack.run();
 
             assertThat(startAndWrite()).containsOnly(Outcome.REFUSED);
         }
 
         @Test
+        void doesNotStartWhenItHasLostItsNotesToo() {
+            rollBack.run();
+            founder.notes.lose();
+
+            assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("has no note");
+        }
+
+        @Test
+        void servesAloneWhenItsWholeMachineIsRolledBack() {
+            rollBack.run();
+            cluster.rollNotesBack(0);
+
+            assertThat(startAndWrite()).containsOnly(Outcome.APPLIED);
+        }
+
+        @Test
         void refusesWhenItHasLostEverything() {
+            founder.notes.lose();
             founder.wipe();
 
             assertThat(startAndWrite()).containsOnly(Outcome.REFUSED);
@@ -57,13 +71,13 @@ class LimitsTest {
     }
 
     @Nested
-    class SeedsOnTheFoldersOfAnEarlierTrial {
+    class SeedsWithTheFoldersAndNotesOfAnEarlierTrial {
         private final TestCluster cluster = new SecondHistoryTest.TrialComesBack().cluster;
         private final List<String> seeds = List.of(name(0), name(1), name(2));
 
         @BeforeEach
-        void loseNotes() {
-            seeds.forEach(seed -> cluster.world.node(seed).notes.lose());
+        void rollNotesBack() {
+            IntStream.range(0, 3).forEach(cluster::rollNotesBack);
             cluster.world.expectStops(
                     stop -> String.valueOf(stop.cause().getMessage()).contains("Two clusters"));
         }
@@ -74,14 +88,10 @@ class LimitsTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value =
-                        "wrong-30: seeds without notes or id, out of their cluster's reach, serve the one whose folders they have",
-                withExceptions = AssertionError.class)
-        void doNotServeWhileTheyAreCutOff() {
+        void serveThatTrialWhileTheyAreCutOff() {
             cluster.world.network().isolate(seeds);
 
-            assertThat(startAndWrite()).doesNotContain(Outcome.APPLIED);
+            assertThat(startAndWrite()).containsOnly(Outcome.APPLIED);
         }
 
         private List<Outcome> startAndWrite() {

@@ -166,7 +166,8 @@ public final class Exchange implements Budget.Holder {
 
     @Override
     public long waitingSince() {
-        return Longs.min(bodyAwaitedSince, lineAwaitedSince, frameAwaitedSince, readerAwaitedSince, response.waitingSince());
+        return Longs.min(
+                bodyAwaitedSince, lineAwaitedSince, frameAwaitedSince, readerAwaitedSince, response.waitingSince());
     }
 
     /** Since when lines have been kept back for a reader who is behind, or {@link Budget#NOT_WAITING}. */

@@ -91,7 +91,8 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
             return message;
         }
         try {
-            WatchFrame.Builder frame = WatchFrame.newBuilder().mergeFrom(message).setStale(true);
+            WatchFrame.Builder frame =
+                    WatchFrame.newBuilder().mergeFrom(message).setStale(true);
             if (frame.hasProgress()) {
                 frame.getProgressBuilder().setStale(true);
             }

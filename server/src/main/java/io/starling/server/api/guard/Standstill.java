@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 /** Judges by time what waits for a reader. The gateway would queue a megabyte before it took one for slow. */
 public final class Standstill {
     private static final long NANOS = TimeUnit.SECONDS.toNanos(2);
-    
+
     /** The backlog that has the gateway merge changes at once. */
     public static final long ENDLESS_BYTES = 1L << 50;
 

@@ -45,8 +45,7 @@ final class Pulse {
             sendPing.run();
         };
         onSignOfLife();
-        Future<?> timer =
-                exchange.channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
+        Future<?> timer = exchange.channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
         var unused = exchange.channel.closeFuture().addListener(closed -> timer.cancel(false));
     }
 

@@ -269,7 +269,10 @@ final class WatchLines {
     }
 
     private void tellProgress(LineOutput output, Progress progress) throws IOException {
-        output.next().add(PROGRESS).whole(progress.getSnapshot()).add(progress.getStale() || newsroom.late ? STALE : FRESH);
+        output.next()
+                .add(PROGRESS)
+                .whole(progress.getSnapshot())
+                .add(progress.getStale() || newsroom.late ? STALE : FRESH);
         boolean first = true;
         for (int i = 0; i < progress.getExceptCount(); i++) {
             HeldResult held = numbered(progress.getExcept(i));
