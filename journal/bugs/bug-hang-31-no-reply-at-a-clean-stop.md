@@ -13,7 +13,10 @@ And `RepliedCall` failed a stream at once when its space was deleted.
 
 **Tests.** `PartingsTest.aCleanStopAnswersTheWritesThatItHasTaken`, and the last two cases of `UnhandedWritesTest`. All fail without the fix.
 
-## What is left
+## New connections
 
-The last recorded check, run by a model, saw writes apply without a reply in six of six stops, if each write had a new connection. With kept connections it saw none.
-By its reading, `ApiServer.close` answers the open writes while the port still accepts. No fix was tried, and no test shows it.
+The last recorded check of 0.7.0, run by a model, saw writes apply without a reply in six of six stops, if each write had a new connection. `ApiServer.close` answered the open writes while the port still accepted.
+
+The port now [closes first](../710-a-clean-stop.md). Reading found two more of the kind: a node that stands by cut off the replies of its gateway, and a parting closed a call of gRPC over HTTP/1.1 at once.
+
+**Tests.** `CleanStopTest.noNewCallerGetsInWhileTheLastWritesAreAnswered` and `aNodeThatStandsByWaitsForItsGatewaysReplies`, which fail without the fix.

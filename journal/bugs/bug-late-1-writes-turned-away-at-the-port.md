@@ -15,7 +15,7 @@
 | The unread rest of a body, at a stop, a hang-up or a lack of buffers | Lapses in 10 s |
 | A gRPC request on a stream that has ended | With its writes |
 
-**Cost.** Beyond the limit, a gRPC connection is served for up to a second, and its calls get `UNAVAILABLE` in place of a `GOAWAY`. A body that a stopping node cuts short makes its space stale for 10 s.
+**Cost.** Beyond the limit, a gRPC connection is served for up to a second, and its calls get `UNAVAILABLE` in place of a `GOAWAY`. A body that a stopping node cut short made its space stale for 10 s, until [stale-42](bug-stale-42-a-stop-makes-results-stale.md).
 
 **Tests.** `UnhandedWritesTest`, which fails without the fix.
 

@@ -25,6 +25,14 @@ public interface Tickets {
      */
     Ticket open(String space, long triedNanos);
 
+    /**
+     * For a node that takes no more writes, and is about to exit. It waits until the ledger has the writes of all tickets, but
+     * only for so long, and then until the leader has heard of the rest. It does not wait for a cluster that has no leader.
+     */
+    default void handOver(long patienceNanos, Runnable then) {
+        then.run();
+    }
+
     /** One that is neither closed nor failed lasts for ever. */
     interface Ticket {
         /** Its writes have applied, are invalid, or are already accounted for elsewhere. It also withdraws a failure. */

@@ -99,6 +99,7 @@ public final class Herald {
             contact = from.node();
             if (from.slot() == Address.SEQUENCER && echo.getSaidNanos() - echoedNanos > 0) {
                 echoedNanos = echo.getSaidNanos();
+                voice.onHeard(echoedNanos);
             }
         }
     }

@@ -158,6 +158,18 @@ public final class TicketBook {
                 .toList();
     }
 
+    /** Whether some ticket is open, or has rows that the sieve may yet find. */
+    synchronized boolean hasAnyThatMayClose() {
+        dropLapsed(env.nanos());
+        return pages.values().stream()
+                .anyMatch(page -> !page.open.isEmpty() || page.failed.stream().anyMatch(ticket -> ticket.rows != null));
+    }
+
+    /** Whether a word of that time may be out of date. */
+    synchronized boolean hasChangedSince(long nanos) {
+        return pages.values().stream().anyMatch(page -> page.usedNanos - nanos >= 0);
+    }
+
     /** Whether the space stays stale for now, whatever is found. */
     synchronized boolean isStaleAnyway(String space) {
         Page page = pages.get(space);
@@ -257,6 +269,7 @@ public final class TicketBook {
     private void markFailed(Entry ticket, long lapseNanos) {
         ticket.failed = true;
         ticket.lapseNanos = lapseNanos;
+        ticket.page.usedNanos = env.nanos();
         ticket.page.open.remove(ticket);
         ticket.page.failed.add(ticket);
         ticket.page.lapsing.add(ticket);

@@ -5,6 +5,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Word;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes a node's word. Two actors share it, so that the word still leaves if one is stuck. Any thread may call it. */
 public final class Voice {
@@ -15,12 +16,14 @@ public final class Voice {
     private volatile Intake intake;
     private volatile Runnable onCalled = () -> {};
     private volatile long echoedUntilNanos;
+    private final AtomicLong heardNanos;
 
     public Voice(Env env) {
         this.env = env;
         book = new TicketBook(env);
         intake = env::nanos;
         echoedUntilNanos = env.nanos();
+        heardNanos = new AtomicLong(env.nanos());
     }
 
     public void attach(Intake next) {
@@ -54,8 +57,18 @@ public final class Voice {
     public void onNotice(CutNotice notice) {
         clock.onTold(Math.max(notice.getSnapshot(), notice.getClear().getTime()), env.nanos());
         if (notice.hasAskedNanos()) {
+            onHeard(notice.getAskedNanos());
             echoedUntilNanos = notice.getAskedNanos() + 2 * notice.getClear().getPeriodNanos() + Herald.PERIOD_NANOS;
         }
+    }
+
+    /** A leader has a word that was made at this time or later. */
+    void onHeard(long saidNanos) {
+        heardNanos.updateAndGet(before -> saidNanos - before > 0 ? saidNanos : before);
+    }
+
+    long heardNanos() {
+        return heardNanos.get();
     }
 
     /** Until then the beats are known to get the word to the leader in time. */

@@ -7,6 +7,7 @@ import io.starling.cluster.port.Writes;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.tickets.FailedRow;
+import io.starling.cluster.tickets.LastWord;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
 import java.util.ArrayList;
@@ -59,6 +60,11 @@ final class FailedWrites implements Tickets {
                                 });
             }
         };
+    }
+
+    @Override
+    public void handOver(long patienceNanos, Runnable then) {
+        LastWord.await(env, voice, patienceNanos, then);
     }
 
     private synchronized void keep(Unplaced lost) {

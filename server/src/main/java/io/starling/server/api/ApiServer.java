@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
@@ -9,6 +10,7 @@ import io.netty.handler.ssl.SslContext;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.WritePort;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.guard.Budget;
@@ -23,6 +25,7 @@ import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
@@ -39,6 +42,9 @@ public final class ApiServer implements AutoCloseable {
 
     private static final Duration ANSWERING = Duration.ofMillis(500);
 
+    /** For the leader to hear of the last tickets. */
+    private static final Duration TELLING = Duration.ofMillis(300);
+
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
@@ -47,12 +53,14 @@ public final class ApiServer implements AutoCloseable {
         GRPC_LOG.setFilter(line -> !(line.getThrown() instanceof Http2Exception.StreamException));
     }
 
+    private final WritePort writes;
     private final Server server;
     private final SharedPort port;
     private final Loops loops;
     private final Workers workers;
 
-    private ApiServer(Server server, SharedPort port, Loops loops, Workers workers) {
+    private ApiServer(WritePort writes, Server server, SharedPort port, Loops loops, Workers workers) {
+        this.writes = writes;
         this.loops = loops;
         this.server = server;
         this.port = port;
@@ -140,7 +148,7 @@ public final class ApiServer implements AutoCloseable {
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true);
-        return new ApiServer(grpc.build(builder).start(), port, loops, workers);
+        return new ApiServer(ports.writes(), grpc.build(builder).start(), port, loops, workers);
     }
 
     public InetSocketAddress address() {
@@ -152,17 +160,27 @@ public final class ApiServer implements AutoCloseable {
         return loops;
     }
 
-    /** Answers the open writes, frees the port and hangs up on every caller. Must not be called on an event loop. */
+    /** Frees the port, answers the open writes, hangs up, and hands the tickets over. Must not be called on an event loop. */
     @Override
     public void close() {
         close(Duration.ZERO);
     }
 
-    /** The same, with more time for open writes, which need it only while the cluster does not answer. */
+    /**
+     * The same, with more time. Open writes need it only while the cluster does not answer, and those that were turned away only
+     * until their retries apply.
+     */
     public void close(Duration spare) {
-        port.answerOpenWrites(spare.isNegative() ? ANSWERING : ANSWERING.plus(spare));
+        long endNanos = System.nanoTime() + Math.max(0, spare.toNanos());
+        server.shutdown();
+        port.answerOpenWrites(Duration.ofNanos(endNanos - System.nanoTime()).plus(ANSWERING));
         server.shutdownNow();
         port.hangUp();
+        long patienceNanos = Math.max(0, endNanos - System.nanoTime());
+        var handedOver = new CountDownLatch(1);
+        writes.tickets().handOver(patienceNanos, handedOver::countDown);
+        Uninterruptibles.awaitUninterruptibly(handedOver, TELLING.plusNanos(patienceNanos));
+        writes.attach(writes::nanos); // Or the node would seem to fall behind with its sockets.
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
         workers.close();
     }

@@ -8,26 +8,24 @@ import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Connection;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Hangs up on the callers of a node that stands by, or that keeps refusing. A balancer turns only new connections
+ * Hangs up on the callers of a node that stops, stands by, or keeps refusing. A balancer turns only new connections
  * elsewhere, and a node that stands by passes only new ones on.
  */
 final class Partings {
     /** For a new caller to make its request, and for a writer to read its refusals. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A request for the status takes two seconds to say whom the node waits for, and a write three to be given up. */
-    private static final int MOST_SECONDS = 5;
-
-    private static final long MOST_NANOS = TimeUnit.SECONDS.toNanos(MOST_SECONDS);
-    private static final int LOOK_MS = 100;
+    private static final String STOPPING = "this node is stopping. Try another node.";
 
     private static final AttributeKey<Served> SERVED = AttributeKey.valueOf("served");
 
     private final Ports ports;
     private volatile boolean parting;
+    private volatile boolean stopping;
     private long partingNanos;
 
     /** Only its connection's loop changes it. */
@@ -46,8 +44,11 @@ final class Partings {
     }
 
     /** This node answers the connection itself. */
-    static void onServed(Connection connection) {
+    void onServed(Connection connection) {
         connection.attr(SERVED).set(new Served(false));
+        if (stopping) {
+            OpenWrites.of(connection).stop(STOPPING);
+        }
     }
 
     /** A link has no way of being told, and its end would cut off the responses that are on their way. */
@@ -55,19 +56,30 @@ final class Partings {
         connection.attr(SERVED).set(new Served(true));
     }
 
-    /** Returns once all open writes have their replies, and the last has had one more look's time to leave. */
-    static void answerBeforeStop(Iterable<Channel> connections, Duration within) {
+    /**
+     * For one look the node still serves, and each response ends its connection, so a busy caller leaves without a failure. Then it
+     * takes no more writes. Returns once all have their replies, and the last has had one more look's time to leave.
+     */
+    void answerBeforeStop(Collection<Channel> connections, Duration within) {
+        if (!connections.isEmpty()) {
+            connections.forEach(HttpApi::closeAfterResponse);
+            Uninterruptibles.sleepUninterruptibly(OpenWrites.LOOK);
+        }
+        stopping = true;
+        connections.forEach(HttpApi::closeIfIdle);
         boolean wasAnswering = false;
-        for (long look = 0; look < Math.min(within.toMillis(), 1000L * MOST_SECONDS) / LOOK_MS; look++) {
+        for (long look = 1;
+                look < Math.min(within.toMillis(), 1000L * OpenWrites.MOST_SECONDS) / OpenWrites.LOOK.toMillis();
+                look++) {
             boolean answering = false;
             for (Channel connection : connections) {
-                answering |= OpenWrites.of(connection).stop("this node is stopping. Try another node.");
+                answering |= OpenWrites.of(connection).stop(STOPPING);
             }
             if (!answering && !wasAnswering) {
                 return;
             }
             wasAnswering = answering;
-            Uninterruptibles.sleepUninterruptibly(LOOK_MS, TimeUnit.MILLISECONDS);
+            Uninterruptibles.sleepUninterruptibly(OpenWrites.LOOK);
         }
     }
 
@@ -97,27 +109,16 @@ final class Partings {
     }
 
     private static void part(Connection connection, Served served, long waitedNanos) {
-        if (!connection.isSpared() && waitedNanos > (connection.isPaced() ? MOST_NANOS : GRACE_NANOS)) {
+        if (!connection.isSpared()
+                && waitedNanos
+                        > (connection.isPaced() ? TimeUnit.SECONDS.toNanos(OpenWrites.MOST_SECONDS) : GRACE_NANOS)) {
             if (!served.ending) {
                 served.ending = true;
-                connection.abortAfter(MOST_SECONDS);
-                hangUpOnceAnswered(connection, false);
+                OpenWrites.hangUpOnceAnswered(connection, "this node is sending its callers away. Try another node.");
             }
         } else if (!served.told) {
             served.told = true;
             HttpApi.closeSoon(connection);
-        }
-    }
-
-    /** A close with unread input discards what the kernel has yet to send, so the last reply gets one more look's time. */
-    private static void hangUpOnceAnswered(Connection connection, boolean wasAnswering) {
-        boolean answering = OpenWrites.of(connection).stop("this node is sending its callers away. Try another node.");
-        if (connection.isOpen() && (answering || wasAnswering)) {
-            var unused = connection
-                    .eventLoop()
-                    .schedule(() -> hangUpOnceAnswered(connection, answering), LOOK_MS, TimeUnit.MILLISECONDS);
-        } else {
-            connection.unsafe().close(connection.voidPromise());
         }
     }
 }

@@ -128,13 +128,14 @@ final class SharedPort {
         return access.isOpen() ? connections.size() <= mostConnections : places.enter(connection);
     }
 
-    /** Blocks, and must not be called on an event loop. */
+    /** Call it once the listener is closed. It blocks, and must not be called on an event loop. */
     void answerOpenWrites(Duration within) {
-        Partings.answerBeforeStop(connections, within);
+        partings.answerBeforeStop(connections, within);
     }
 
+    /** Blocks too. */
     void hangUp() {
-        connections.close();
+        connections.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
     }
 
     private final class FirstBytes extends ByteToMessageDecoder {
@@ -320,7 +321,7 @@ final class SharedPort {
 
         /** A node that stands by and has found no gateway refuses the caller in its own words. */
         private void serve(boolean isGrpc) {
-            Partings.onServed(connection);
+            partings.onServed(connection);
             if (way != null) {
                 way.vouchTo(connection);
             }

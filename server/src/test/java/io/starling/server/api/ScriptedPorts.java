@@ -75,6 +75,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     volatile Executor leader = Runnable::run;
     volatile Executor acknowledger = Runnable::run;
+    volatile Executor lastWord = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
     volatile String complaint = "";
@@ -119,28 +120,40 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public Tickets tickets() {
-        return (space, triedNanos) -> {
-            tickets.add(space + " opened");
-            return new Tickets.Ticket() {
-                @Override
-                public void close() {
-                    tickets.add(space + " closed");
-                }
+        return new Tickets() {
+            @Override
+            public Ticket open(String space, long triedNanos) {
+                return ticketOf(space);
+            }
 
-                @Override
-                public void fail() {
-                    tickets.add(space + " unread");
-                }
+            @Override
+            public void handOver(long patienceNanos, Runnable then) {
+                lastWord.execute(then);
+            }
+        };
+    }
 
-                @Override
-                public void fail(Writes lost) {
-                    var text = new StringBuilder(space);
-                    var write = new WriteFields();
-                    lost.forEach((index, bytes, from, to) ->
-                            text.append(' ').append(write.read(bytes, from, to).getSeq()));
-                    tickets.add(text.toString());
-                }
-            };
+    private Tickets.Ticket ticketOf(String space) {
+        tickets.add(space + " opened");
+        return new Tickets.Ticket() {
+            @Override
+            public void close() {
+                tickets.add(space + " closed");
+            }
+
+            @Override
+            public void fail() {
+                tickets.add(space + " unread");
+            }
+
+            @Override
+            public void fail(Writes lost) {
+                var text = new StringBuilder(space);
+                var write = new WriteFields();
+                lost.forEach((index, bytes, from, to) ->
+                        text.append(' ').append(write.read(bytes, from, to).getSeq()));
+                tickets.add(text.toString());
+            }
         };
     }
 

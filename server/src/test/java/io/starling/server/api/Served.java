@@ -27,6 +27,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 
@@ -175,6 +176,12 @@ final class Served implements AutoCloseable {
     public void close() {
         channels.forEach(ManagedChannel::shutdownNow);
         server.close();
+    }
+
+    /** Begins a clean stop that has time to spare. Its callers stay. */
+    CompletableFuture<Void> stop() {
+        return CompletableFuture.runAsync(
+                () -> server.close(Duration.ofSeconds(PATIENCE_SECONDS)), task -> new Thread(task).start());
     }
 
     /** An open {@code /v1/watch}. */

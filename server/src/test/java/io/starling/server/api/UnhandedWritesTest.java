@@ -167,7 +167,8 @@ class UnhandedWritesTest {
                 send(caller, Served.rawPost("/v1/write", update(1)));
             }
             resume.countDown();
-            assertThat(ports.nextEndOfTicket()).isEqualTo("default unread");
+            // It has its rows if the node meets the reset before it has begun on the write.
+            assertThat(ports.nextEndOfTicket()).isIn("default unread", "default 1");
         }
     }
 
@@ -180,24 +181,6 @@ class UnhandedWritesTest {
             assertThat(ports.nextOfTickets()).isEqualTo("default opened");
             assertThat(ports.nextOfTickets()).isEqualTo("handed over");
             assertThat(ports.nextOfTickets()).isEqualTo("default closed");
-        }
-    }
-
-    @Test
-    void inTheRestOfABodyThatAStoppingNodeThrowsAway() throws Exception {
-        ports.acknowledger = held::add;
-        var node = new Served(ports.ports());
-        var stop = new Thread(node::close);
-        try (Socket caller = node.connect()) {
-            send(caller, "POST /v1/write HTTP/1.1\r\nContent-Length: 1000000000\r\n\r\n" + update(1));
-            held.take();
-            stop.start();
-            while (ports.tickets.poll(5, TimeUnit.MILLISECONDS) == null) {
-                send(caller, update(2));
-            }
-            assertThat(ports.nextOfTickets()).isEqualTo("default unread");
-        } finally {
-            stop.join();
         }
     }
 

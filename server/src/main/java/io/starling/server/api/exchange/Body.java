@@ -17,6 +17,11 @@ public interface Body {
     /** Comes in place of the rest of a body of writes. It answers those that it has taken, and then gives this reason. */
     default void stop(String reason) {}
 
+    /** The start of a line of live writes whose rest has not come. */
+    default byte[] begunLine() {
+        return new byte[0];
+    }
+
     /** Why a body of writes wants to be stopped, or empty. */
     default Optional<String> deadEnd() {
         return Optional.empty();

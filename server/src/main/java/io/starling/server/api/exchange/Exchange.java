@@ -83,6 +83,9 @@ public final class Exchange implements Budget.Holder {
     /** Set until a body of writes has ended or been stopped. */
     private @Nullable OpenWrites openWrites;
 
+    /** Set once the node has stopped the body in order to hang up. Its sender will send the rest elsewhere. */
+    private volatile @Nullable RestOfWrites turnedAway;
+
     private boolean stopped;
     private boolean sent;
     private boolean received;
@@ -122,7 +125,12 @@ public final class Exchange implements Budget.Holder {
         lane.execute(() -> {
             guarded(task);
             guarded(this::feed);
-            if (response.isEnded()) {
+            if (turnedAway != null) {
+                for (BodyQueue.Chunk chunk = chunks.take(); chunk != null; chunk = chunks.take()) {
+                    drop(chunk);
+                }
+                chunks.onHanded();
+            } else if (response.isEnded()) {
                 chunks.abandon(this::drop); // Or they would hold the time back until the caller has read the response.
             }
         });
@@ -250,7 +258,10 @@ public final class Exchange implements Budget.Holder {
     }
 
     private void drop(BodyQueue.Chunk chunk) {
-        if (chunk.bytes().length > 0) {
+        RestOfWrites rest = turnedAway;
+        if (rest != null && writer != null && chunk.arrival() != null) {
+            rest.settle(writer.openTicket(chunk.arrival()), chunk.bytes());
+        } else if (chunk.bytes().length > 0) {
             onDropped(chunk.arrival());
         }
     }
@@ -341,7 +352,10 @@ public final class Exchange implements Budget.Holder {
         Optional<String> end = openWrites == null || body == null
                 ? Optional.empty()
                 : openWrites.stopped().or(ports().writes()::end).or(body::deadEnd);
-        if (body != null && end.isPresent()) {
+        if (openWrites != null && body != null && end.isPresent()) {
+            if (openWrites.stopped().isPresent() && writer != null && writer.isLive()) {
+                turnedAway = new RestOfWrites(this, body.begunLine());
+            }
             body.stop(end.get());
             openWrites = null;
             stopped = true;
@@ -398,7 +412,7 @@ public final class Exchange implements Budget.Holder {
         if (last && writer != null) {
             writer.onWhole();
         }
-        if (!admitted || response.isEnded()) {
+        if (!admitted || (response.isEnded() && turnedAway == null)) {
             if (bytes.isReadable()) {
                 onDropped(arrival());
             }
@@ -418,7 +432,7 @@ public final class Exchange implements Budget.Holder {
     }
 
     public boolean hasRoomForContent() {
-        return sent || received || !chunks.isFull();
+        return (sent && turnedAway == null) || received || !chunks.isFull();
     }
 
     public boolean isReceived() {
@@ -442,7 +456,9 @@ public final class Exchange implements Budget.Holder {
         if (writer != null) {
             writer.close();
         }
-        chunks.abandon(this::drop);
+        if (turnedAway == null) {
+            chunks.abandon(this::drop);
+        }
         memory.close();
         over.complete(null);
     }

@@ -87,6 +87,10 @@ public final class LineSplitter {
         return partialLength;
     }
 
+    public byte[] begunLine() {
+        return Arrays.copyOf(partial, partialLength);
+    }
+
     /** When that line began, or {@link Budget#NOT_WAITING} without one. */
     public long begunNanos() {
         return begunNanos;

@@ -2,13 +2,22 @@ package io.starling.server.api.guard;
 
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.starling.server.api.intake.Connection;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** The calls on one connection that bring writes. A node answers them before it hangs up. Any thread may call. */
 public final class OpenWrites {
+    /** A request for the status takes two seconds to say whom the node waits for, and a write three to be given up. */
+    public static final int MOST_SECONDS = 5;
+
+    /** A close with unread input discards what the kernel has yet to send, so the last reply gets this long. */
+    public static final Duration LOOK = Duration.ofMillis(100);
+
     private static final AttributeKey<OpenWrites> KEY = AttributeKey.valueOf("openWrites");
 
     private final Set<Runnable> calls = new HashSet<>(0);
@@ -22,6 +31,23 @@ public final class OpenWrites {
             connection.attr(KEY).setIfAbsent(new OpenWrites());
         }
         return connection.attr(KEY).get();
+    }
+
+    /** Stops the connection's writes, and closes it once those that it has taken have their replies. */
+    public static void hangUpOnceAnswered(Connection connection, String reason) {
+        connection.abortAfter(MOST_SECONDS);
+        connection.post(() -> look(connection, reason, false));
+    }
+
+    private static void look(Connection connection, String reason, boolean wasAnswering) {
+        boolean answering = of(connection).stop(reason);
+        if (connection.isOpen() && (answering || wasAnswering)) {
+            var unused = connection
+                    .eventLoop()
+                    .schedule(() -> look(connection, reason, answering), LOOK.toNanos(), TimeUnit.NANOSECONDS);
+        } else {
+            connection.unsafe().close(connection.voidPromise());
+        }
     }
 
     /** Takes what makes a call look at {@link #stopped}, and returns what it runs once its last reply has left. */

@@ -17,6 +17,7 @@ import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.StreamOwners;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Sets a connection up for HTTP/1.1. */
@@ -41,14 +42,33 @@ public final class HttpApi {
         this.workers = workers;
     }
 
-    /** Closes any connection in its protocol's way: this one's after the present response, and gRPC's after its calls. */
+    /**
+     * Closes any connection in its protocol's way: this one's after the present response, and gRPC's after its calls. A call of gRPC over
+     * HTTP/1.1 is its connection's last anyway.
+     */
     public static void closeSoon(Channel channel) {
         channel.eventLoop().execute(() -> {
-            HttpConnection http = channel.pipeline().get(HttpConnection.class);
-            if (http == null || http.closeAfterResponse()) {
+            if (channel.pipeline().get(RequestDecoder.class) == null) {
                 var unused = channel.close();
             }
         });
+        closeIfIdle(channel);
+    }
+
+    /** If it is one of this interface's, its present or next response is its last. */
+    public static void closeAfterResponse(Channel channel) {
+        onLoop(channel, HttpConnection::closeAfterResponse);
+    }
+
+    /** The same, but it does not wait for a request that has not come. */
+    public static void closeIfIdle(Channel channel) {
+        onLoop(channel, HttpConnection::closeIfIdle);
+    }
+
+    private static void onLoop(Channel channel, Consumer<HttpConnection> task) {
+        channel.eventLoop()
+                .execute(() -> Optional.ofNullable(channel.pipeline().get(HttpConnection.class))
+                        .ifPresent(task));
     }
 
     public void install(ChannelPipeline pipeline) {

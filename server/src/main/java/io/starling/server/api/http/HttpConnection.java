@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,9 +18,12 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.StuckSender;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
+import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.WriteLines;
 import io.starling.server.api.watch.WebSocket;
 import io.starling.server.net.Goodbye;
 import java.util.ArrayDeque;
@@ -63,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     private boolean inputEnded;
     private boolean lingering;
     private boolean pipelines;
+    private boolean closing;
 
     HttpConnection(
             Connection channel,
@@ -121,10 +126,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        failQueued();
         ahead.forEach(ReferenceCountUtil::release);
         ahead.clear();
-        tickets.values().forEach(Tickets.Ticket::fail);
-        tickets.clear();
         if (exchange != null) {
             exchange.close();
         }
@@ -145,12 +149,39 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         return exchange != null && (exchange.isSent() || exchange.waitingSince() != Budget.NOT_WAITING);
     }
 
-    /** Returns true if there is no response to wait for. */
-    boolean closeAfterResponse() {
+    void closeAfterResponse() {
+        closing = true;
         if (exchange != null) {
             exchange.response.closeAfterwards();
         }
-        return exchange == null;
+    }
+
+    void closeIfIdle() {
+        closeAfterResponse();
+        if (exchange == null && !channel.hasUnreadBytes()) {
+            channel.close();
+        }
+    }
+
+    /** A request that was read whole leaves its rows, so that its retry ends the ticket. */
+    private void failQueued() {
+        var lines = new ByteBuilder();
+        Tickets.Ticket ticket = null;
+        for (HttpObject part : ahead) {
+            if (part instanceof HttpRequest request) {
+                ticket = request.uri().startsWith(WriteBody.PATH) ? tickets.get(request) : null;
+                lines.clear();
+            }
+            if (ticket != null && part instanceof HttpContent content) {
+                lines.add(ByteBufUtil.getBytes(content.content()));
+                if (part instanceof LastHttpContent && part.decoderResult().isSuccess()) {
+                    LiveWriters.settle(ticket, WriteLines.encode(lines));
+                    tickets.values().remove(ticket);
+                }
+            }
+        }
+        tickets.values().forEach(Tickets.Ticket::fail);
+        tickets.clear();
     }
 
     private void advance(ChannelHandlerContext context) {
@@ -239,6 +270,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             Exchange started = new Exchange(channel, request, budget, workers, () -> advance(context));
             exchange = started;
             started.followInput(() -> inputEnded || (goodbye != null && goodbye.isHolding()));
+            if (closing) {
+                started.response.closeAfterwards();
+            }
             if (WebSocket.isAskedFor(request)) {
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(started));

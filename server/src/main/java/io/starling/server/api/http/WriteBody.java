@@ -168,6 +168,11 @@ final class WriteBody implements Body, Lines.Taker {
     }
 
     @Override
+    public byte[] begunLine() {
+        return splitter.begunLine();
+    }
+
+    @Override
     public long begunNanos() {
         return splitter.begunNanos();
     }

@@ -102,6 +102,18 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         return 0;
     }
 
+    /** The kernel would reset the connections that it has made and not yet handed on. */
+    @Override
+    protected void doClose() throws Exception {
+        try {
+            if (isActive()) {
+                doReadMessages(List.of());
+            }
+        } finally {
+            super.doClose();
+        }
+    }
+
     @Override
     public OptionalLong waitingSince(long polledNanos) {
         // Netty stops accepting for a second when the process is out of files.

@@ -59,6 +59,11 @@ public final class Writer {
         whole = true;
     }
 
+    /** For writes that will not get to the gateway. Any thread may call. */
+    public Ticket openTicket(Arrival arrival) {
+        return tickets.apply(arrival.earliestNanos());
+    }
+
     /** For a further place in which its live bytes can wait. */
     public OwnWait newWait() {
         return new OwnWait(tickets);

@@ -135,6 +135,7 @@ public final class GatewayLink {
     private volatile long idleNanos = KEEP_NANOS;
     private volatile Reading best = new Reading(0, 0);
     private boolean up;
+    private boolean stopping;
     private volatile boolean over;
 
     GatewayLink(String address, Home home, Runnable onUp, Runnable onOver) {
@@ -172,7 +173,11 @@ public final class GatewayLink {
                 context.close();
             }
         });
-        gateway.closeFuture().addListener(unused -> end());
+        gateway.closeFuture().addListener(unused -> {
+            if (!stopping) {
+                end();
+            }
+        });
         gateway.config().setAutoRead(true);
         gateway.write(Unpooled.copyInt(OPENING));
         ask(gateway);
@@ -219,6 +224,19 @@ public final class GatewayLink {
             return Advice.LEAVE;
         }
         return slowForFirstWrites ? Advice.STAY_BUT_NO_NEW_ONES : Advice.STAY;
+    }
+
+    /**
+     * Has the gateway answer the writes that it has taken, and hang up. The callers get its replies until the link's silence ends them.
+     * Any thread may call.
+     */
+    void stop() {
+        home.loop.execute(() -> {
+            stopping = true;
+            if (channel != null) {
+                channel.close();
+            }
+        });
     }
 
     /** A caller is about to use it. */

@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's end of a {@link GatewayLink}. It knows whom the other node lets in, and the connections that came over it
- * end with it.
+ * end with it, once their writes have their replies.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
 public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     /** The other end has given up long before. A machine that is lost closes nothing. */
     private static final int SILENCE_SECONDS = 3;
+
+    private static final String ENDED = "the node that passes this connection on is leaving. Try another node.";
 
     private static final AttributeKey<LinkEnd> PASSED_BY = AttributeKey.valueOf("passedBy");
 
@@ -121,7 +123,13 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         all.byId.values().removeIf(this::equals);
-        carried.values().forEach(passed -> passed.abortAfter(0));
+        for (Connection passed : carried.values()) {
+            if (OpenWrites.of(passed).stop(ENDED)) {
+                OpenWrites.hangUpOnceAnswered(passed, ENDED);
+            } else {
+                passed.abortAfter(0);
+            }
+        }
     }
 
     @Override

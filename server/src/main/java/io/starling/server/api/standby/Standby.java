@@ -9,6 +9,7 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.LiveWriters;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Goodbye;
@@ -66,6 +67,8 @@ public final class Standby {
                 return false;
             }
             link.linger();
+            Runnable onOver = OpenWrites.of(caller).add(link::stop);
+            caller.closeFuture().addListener(unused -> onOver.run());
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
             flow.follow(caller);
