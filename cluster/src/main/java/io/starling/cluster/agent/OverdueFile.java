@@ -5,33 +5,43 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.math.LongMath;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Platform;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.wire.SpaceWord;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
- * Keeps the spaces with overdue writes that no leader has heard of, since a restart of all nodes would leave no other trace of
- * those. The file's first line is when they lapse, in seconds by the wall clock.
+ * Keeps the spaces with overdue writes that no leader has heard of, since a restart would leave no other trace of those. The file's
+ * first line is when they lapse, in seconds of the machine's uptime, or else by the wall clock.
  */
 final class OverdueFile {
     private static final long SECOND_MICROS = 1_000_000;
+    private static final long LAPSE_MICROS = NANOSECONDS.toMicros(TicketBook.LAPSE_NANOS);
 
-    private final Env env;
     private final NamesFile file;
+    private final LongSupplier clockMicros;
 
     /** Gives the book what the last process has left. */
-    OverdueFile(Env env, TicketBook book) {
-        this.env = env;
+    OverdueFile(Env env, Optional<Platform.Uptime> uptime, TicketBook book) {
         file = new NamesFile(env, "overdue");
+        long startNanos = env.nanos();
+        clockMicros = uptime.isPresent()
+                ? () -> uptime.get().micros() + NANOSECONDS.toMicros(env.nanos() - startNanos)
+                : env::wallMicros;
         List<String> lines = file.names();
-        long leftMicros = lines.isEmpty() ? 0 : Long.parseLong(lines.get(0)) * SECOND_MICROS - env.wallMicros();
+        long leftMicros = lines.isEmpty() ? 0 : Long.parseLong(lines.get(0)) * SECOND_MICROS - clockMicros.getAsLong();
+        if (uptime.isPresent() && leftMicros > LAPSE_MICROS + SECOND_MICROS) {
+            leftMicros = LAPSE_MICROS - uptime.get().micros(); // The writes were tried before the machine rebooted.
+        }
         if (leftMicros > 0) {
-            long lapseNanos = env.nanos() + Math.min(MICROSECONDS.toNanos(leftMicros), TicketBook.LAPSE_NANOS);
+            long lapseNanos = startNanos + MICROSECONDS.toNanos(Math.min(leftMicros, LAPSE_MICROS));
             for (String space : lines.subList(1, lines.size())) {
-                book.open(space, env.nanos() - Stamp.LATE_NANOS).fail(lapseNanos);
+                book.open(space, startNanos - Stamp.LATE_NANOS).fail(lapseNanos);
             }
         }
     }
@@ -42,7 +52,7 @@ final class OverdueFile {
         }
         long leftNanos =
                 spaces.stream().mapToLong(SpaceWord::getLeftNanos).max().orElse(0);
-        long lapseMicros = env.wallMicros() + NANOSECONDS.toMicros(leftNanos);
+        long lapseMicros = clockMicros.getAsLong() + NANOSECONDS.toMicros(leftNanos);
         List<String> lines = new ArrayList<>();
         lines.add(Long.toString(LongMath.divide(lapseMicros, SECOND_MICROS, RoundingMode.CEILING)));
         spaces.forEach(space -> lines.add(space.getName()));

@@ -93,7 +93,7 @@ final class Cutter {
         this.consensus = consensus;
         this.meters = meters;
         this.speakers = speakers;
-        speakers.onElected();
+        speakers.onElected(state.configuration().isMember(env.self().node(), env.incarnation()));
         clock = new SnapshotClock(state);
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random(), lostLeader, env.nanos());

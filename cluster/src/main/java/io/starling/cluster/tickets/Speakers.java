@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.ClearCommit;
 import io.starling.cluster.wire.ClearNotice;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * told of still count until they lapse.
  *
  * <p>Every voter keeps the words that it has witnessed, so that as a new leader it need not wait for the old one's silence.
+ * After a crash of all nodes nobody has the last words, so results are stale until any failure from before has lapsed.
  */
 public final class Speakers {
     /** Long enough for a node to turn to the witnesses, and short enough that losing one makes nothing stale. */
@@ -75,6 +77,12 @@ public final class Speakers {
     private long majorityNanos;
     private boolean inherited;
 
+    /** Whether no cut had been made in this process's life when it was elected. */
+    private boolean isFirstSinceStart;
+
+    /** Until then, a write may be missing that failed just before all nodes crashed. */
+    private long forgottenUntilNanos;
+
     /** Most voters elect a leader, but they need not be most members. */
     private boolean hasMajority;
 
@@ -98,7 +106,9 @@ public final class Speakers {
         ledNanos = nowNanos;
     }
 
-    public void onElected() {
+    /** @param isAdmitted whether the committed state knows this process, and not only an earlier one of its node */
+    public void onElected(boolean isAdmitted) {
+        isFirstSinceStart = !isAdmitted;
         inherited = false;
         plannedNanos = ledNanos;
         hasMajority = false;
@@ -158,6 +168,13 @@ public final class Speakers {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), MICROSECONDS.toNanos(time - clearedTime(state))));
         } else if (mayBeCutOff(nowNanos)) {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), nowNanos - majorityNanos));
+        }
+        if (forgottenUntilNanos - nowNanos > 0) {
+            notice.setAgeNanos(Math.max(notice.getAgeNanos(), TicketBook.LAPSE_NANOS))
+                    .setOverdue(true);
+            if (state.configuration().level() >= Level.SEVEN) {
+                commit.setForgottenNanos(forgottenUntilNanos - nowNanos);
+            }
         }
         lateStandbys.clear();
         slowStandbys.forEach((node, wayNanos) -> {
@@ -220,10 +237,21 @@ public final class Speakers {
                 : state.commit().getSettled();
     }
 
+    /** A gateway that stops cleanly has drained first, and has handed its tickets over or noted them. */
+    private boolean haveAllCrashed(ClusterState state) {
+        List<NodeRecord> gateways = state.configuration().gateways();
+        return isFirstSinceStart
+                && gateways.stream().anyMatch(gateway -> gateway.getDrain() == NodeRecord.Drain.NONE)
+                && gateways.stream()
+                        .map(NodeRecord::getPeer)
+                        .noneMatch(peer -> speakers.containsKey(new Speaking(peer.getNode(), peer.getIncarnation())));
+    }
+
     /** The last leader's words count as heard when that leader last was. */
     private void inherit(ClusterState state) {
         inherited = true;
         ClearCommit last = state.commit().getClear();
+        forgottenUntilNanos = plannedNanos + (haveAllCrashed(state) ? TicketBook.LAPSE_NANOS : last.getForgottenNanos());
         last.getWordsList().forEach(word -> onWord(word, plannedNanos));
         for (NodeRecord gateway : state.configuration().gateways()) {
             Word word = Word.newBuilder()

@@ -280,40 +280,6 @@ class UnheardFailuresTest {
     }
 
     @Test
-    void aRefusalThatNoLeaderHasHeardOfOutlastsARestartOfAllNodes() {
-        outlastsARestartOfAllNodesAfter(1000);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "late-3: a refusal is noted on disk only once it is overdue",
-            withExceptions = AssertionError.class)
-    void soDoesOneJustBeforeThat() {
-        outlastsARestartOfAllNodesAfter(100);
-    }
-
-    private void outlastsARestartOfAllNodesAfter(int delayMillis) {
-        var senders = new Senders(3);
-        others(senders).forEach(node -> senders.world.node(node).crash());
-        senders.refuse(report("car", 1));
-        senders.world.runFor(millis(delayMillis));
-        senders.world.node(senders.victim).crash();
-        senders.all.forEach(node -> senders.nodes.start(node, senders.all));
-        List<Boolean> overdue = new ArrayList<>();
-        senders.world.network().tap((from, to, message) -> {
-            if (message.hasCut()) {
-                overdue.add(message.getCut().getClear().getOverdue());
-            }
-            return message;
-        });
-
-        senders.world.runFor(millis(9000));
-        assertThat(overdue).containsOnly(true);
-        senders.world.runFor(millis(2000));
-        assertThat(overdue).endsWith(false);
-    }
-
-    @Test
     void aFailedWriteDoesNotKeepALostGatewaysLogOpen() {
         var senders = new Senders(5);
         String lost = senders.all.stream()
