@@ -22,7 +22,12 @@
 **Unread requests.** The node read nothing while a request waited, so a write behind two others did not count. It now reads up to 128 KiB ahead of a request that takes over 100 ms.
 To go on reading in the usual way failed `PassedBacklogTest`, since the intake dates what waits by when reading stopped. So reading ahead leaves that time alone.
 
-**What cannot be fixed.** Any bound can be passed, and beyond it the node cannot tell a write from further queries. `whileTheyWaitBehindMoreThanTheNodeReadsAhead` is expected to fail.
-To wait for unread bytes would let any slow reader of a node without tokens make all results stale.
+**Beyond that.** Any bound can be passed, and the node cannot tell a write from further queries. So from 0.8.0 on, `UnreadRequests` keeps a ticket open for the unread bytes of a caller who pipelines and may write.
+It dates them by counting bytes, since the socket of a quick pipeliner is never empty either. After a second the node serves no further request, reads what has come only to find the writes, and hangs up.
+To hang up unread was considered. The ticket would then have to lapse, and one slow reader of a node without tokens would keep results stale for ever.
+`whileTheyWaitBehindMoreThanTheNodeReadsAhead` and `afterASecondOfThatTheNodeFindsTheWritesAndHangsUp` fail without it.
+
+Unread bytes still count for nothing behind a long body, behind a flood of other calls on a gRPC connection that has brought no write, or for another space or token than that of the requests before them.
+To wait for the first two would make a file's load, or a client that opens many watches, a cause of staleness.
 
 **Hang-ups.** An independent test, run by a model, found that a pipelined write was never read if its caller hung up within those 100 ms. A connection that closes during a request now hands on its unread bytes first, so such a write leaves a ticket for 10 s (`whileTheyWaitUnreadAndTheirCallerHangsUp`).

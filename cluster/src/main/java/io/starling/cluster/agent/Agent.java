@@ -135,7 +135,8 @@ public final class Agent implements Actor {
         acquaintances = new Acquaintances(env, border, leadership);
         broker = new Broker(env);
         witness = new Witness(env, acquaintances);
-        herald = voice.map(own -> new Herald(env, own, acquaintances, new OverdueFile(env, platform.uptime(), own.book)::save));
+        herald = voice.map(
+                own -> new Herald(env, own, acquaintances, new OverdueFile(env, platform.uptime(), own.book)::save));
         levelGauge = env.meters().gauge("level", "The level at which this node runs. `starling upgrade` raises it.");
         env.meters()
                 .gauges("release_level", "The newest level that this node's release knows.", "release")

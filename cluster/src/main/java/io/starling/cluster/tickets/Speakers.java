@@ -251,7 +251,8 @@ public final class Speakers {
     private void inherit(ClusterState state) {
         inherited = true;
         ClearCommit last = state.commit().getClear();
-        forgottenUntilNanos = plannedNanos + (haveAllCrashed(state) ? TicketBook.LAPSE_NANOS : last.getForgottenNanos());
+        forgottenUntilNanos =
+                plannedNanos + (haveAllCrashed(state) ? TicketBook.LAPSE_NANOS : last.getForgottenNanos());
         last.getWordsList().forEach(word -> onWord(word, plannedNanos));
         for (NodeRecord gateway : state.configuration().gateways()) {
             Word word = Word.newBuilder()

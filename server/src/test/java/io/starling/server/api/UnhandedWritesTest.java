@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live writes that reach a node's port, but not its gateway, leave tickets. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -137,9 +137,6 @@ class UnhandedWritesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an assumption: a node cannot tell a write from queries in bytes that it has no room to read",
-            withExceptions = AssertionError.class)
     void whileTheyWaitBehindMoreThanTheNodeReadsAhead() throws Exception {
         ports.leader = held::add;
         try (var node = new Served(ports.ports());
@@ -147,6 +144,48 @@ class UnhandedWritesTest {
             send(caller, STATUS.repeat(4_000) + Served.rawPost("/v1/write", update(1)));
 
             assertThat(ports.tickets.poll(500, TimeUnit.MILLISECONDS)).isEqualTo("default opened");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterASecondOfThatTheNodeFindsTheWritesAndHangsUp(boolean hasWrite) throws Exception {
+        ports.leader = held::add;
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, STATUS.repeat(2_000) + (hasWrite ? Served.rawPost("/v1/write", update(1)) : ""));
+            assertThat(ports.nextOfTickets()).isEqualTo("default opened");
+            var end = new FutureTask<>(caller.getInputStream()::readAllBytes);
+            new Thread(end).start();
+            while (!end.isDone()) {
+                ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+                ports.intake.handedNanos();
+                Thread.sleep(10);
+            }
+
+            assertThat(end.get()).isEmpty();
+            assertThat(ports.tickets)
+                    .filteredOn(each -> !each.endsWith("opened") && !each.endsWith("closed"))
+                    .isEqualTo(hasWrite ? List.of("default 1") : List.of());
+            assertThat(ports.tickets).last().isEqualTo("default closed");
+            assertThat(ports.writes).hasValue(0);
+        }
+    }
+
+    @Test
+    void butTheUnreadRequestsOfACallerWhoMayNotWriteCountForNothing() throws Exception {
+        Path tokens = Files.writeString(folder.resolve("tokens"), "read " + READER + "\n");
+        ports.leader = held::add;
+        try (var node = new Served(ports.ports(), Access.fromFile(tokens), null, 64 << 20, 100);
+                Socket caller = node.connect()) {
+            String status = "GET /v1/status HTTP/1.1\r\nAuthorization: Bearer " + READER + "\r\n\r\n";
+            send(caller, status.repeat(1_000));
+            for (int count = 0; count < 100; count++) {
+                ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+                held.take().run();
+            }
+
+            assertThat(ports.tickets).isEmpty();
         }
     }
 

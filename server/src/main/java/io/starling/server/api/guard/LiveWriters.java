@@ -37,17 +37,26 @@ public final class LiveWriters {
     /** The space to which an HTTP/1.1 request brings live writes, if any. */
     public Optional<String> spaceOf(HttpRequest request, Channel connection) {
         String path = new QueryStringDecoder(request.uri()).rawPath();
-        if (!(path.equals(HTTP_PATH) || path.equals(GRPC_PATH))
-                || !request.method().equals(HttpMethod.POST)
-                || request.decoderResult().isFailure()
-                || SiteGuard.refusal(connection, request.headers(), authority).isPresent()) {
+        if (!request.method().equals(HttpMethod.POST)) {
             return Optional.empty();
-        }
-        if (path.equals(GRPC_PATH)) {
-            return spaceOfCall(request.headers()::get, connection);
+        } else if (path.equals(GRPC_PATH)) {
+            return isAcceptable(request, connection)
+                    ? spaceOfCall(request.headers()::get, connection)
+                    : Optional.empty();
         }
         try {
-            return UrlParameters.flag(request, LIVE, true)
+            return path.equals(HTTP_PATH) && UrlParameters.flag(request, LIVE, true)
+                    ? spaceOfCaller(request, connection)
+                    : Optional.empty();
+        } catch (BadInput invalid) {
+            return Optional.empty();
+        }
+    }
+
+    /** The space of any HTTP/1.1 request, if its caller may write there. */
+    public Optional<String> spaceOfCaller(HttpRequest request, Channel connection) {
+        try {
+            return isAcceptable(request, connection)
                     ? allowed(UrlParameters.text(request, UrlParameters.SPACE), request.headers()::get, connection)
                     : Optional.empty();
         } catch (BadInput invalid) {
@@ -84,6 +93,11 @@ public final class LiveWriters {
         } else {
             ticket.close();
         }
+    }
+
+    private boolean isAcceptable(HttpRequest request, Channel connection) {
+        return request.decoderResult().isSuccess()
+                && SiteGuard.refusal(connection, request.headers(), authority).isEmpty();
     }
 
     private Optional<String> allowed(String inUrl, Function<String, @Nullable String> headers, Channel connection) {

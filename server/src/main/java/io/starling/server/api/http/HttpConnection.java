@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,24 +9,23 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
-import io.starling.cluster.port.Tickets;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.LiveWriters;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.StuckSender;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
-import io.starling.server.api.json.ByteBuilder;
-import io.starling.server.api.json.WriteLines;
+import io.starling.server.api.intake.UnreadRequests;
 import io.starling.server.api.watch.WebSocket;
 import io.starling.server.net.Goodbye;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -36,17 +34,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives one connection's requests to exchanges, one at a time, and reads only while there is room for more. */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing can be done about a close that fails.
-final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdings.Gauge {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdings.Gauge, UnreadRequests.Reader {
     /** How long a client may go on sending after its last answer. A close with unread input would lose the answer. */
     private static final int LINGER_SECONDS = 10;
 
-    /** It reads so far beyond a request that is slow, since a live write counts only once its head has been read. */
+    /** It reads so far beyond a request that is slow, so that the writes in a short queue are known, and the others make nothing stale. */
     private static final int MOST_AHEAD_BYTES = 128 << 10;
 
     private static final int SLOW_MS = 100;
 
     private final Connection channel;
     private final Routes routes;
+    private final LiveWriters writers;
     private final Budget budget;
     private final Workers workers;
     private final BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers;
@@ -54,13 +53,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     /** What was read of later requests. */
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
 
-    /** Of those among them that bring live writes, until their exchanges have what was read. */
-    private final IdentityHashMap<HttpRequest, Tickets.Ticket> tickets = new IdentityHashMap<>(0);
-
+    private final QueuedWrites queued = new QueuedWrites();
     private final StuckSender stuck;
     private final @Nullable Goodbye goodbye;
     private @Nullable Exchange exchange;
     private @Nullable Exchange slow;
+    private @Nullable UnreadRequests unread;
     private boolean lookDue;
     private long aheadBytes;
     private long headBytes;
@@ -68,6 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     private boolean lingering;
     private boolean pipelines;
     private boolean closing;
+    private boolean skimming;
 
     HttpConnection(
             Connection channel,
@@ -78,10 +77,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         this.takers = takers;
         this.channel = channel;
         this.routes = routes;
+        writers = routes.writers;
         this.budget = budget;
         this.workers = workers;
         stuck = new StuckSender(
-                channel, () -> !tickets.isEmpty(), nanos -> exchange != null && exchange.response.hasWaited(nanos));
+                channel, () -> !queued.isEmpty(), nanos -> exchange != null && exchange.response.hasWaited(nanos));
         goodbye = channel.pipeline().get(Goodbye.class);
         if (goodbye != null) {
             goodbye.follow(() -> exchange != null && exchange.isReceived());
@@ -90,19 +90,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        Optional<ChannelHandler> taker = exchange == null && message instanceof HttpRequest request
+        Optional<ChannelHandler> taker = exchange == null && !skimming && message instanceof HttpRequest request
                 ? takers.apply(channel, request)
                 : Optional.empty();
         if (taker.isPresent()) {
             context.pipeline().replace(this, null, taker.get());
             context.fireChannelRead(message);
         } else if (message instanceof HttpObject part) {
-            if (exchange != null && part instanceof HttpRequest later) {
-                pipelines = true;
-                routes.onQueued(later, channel).ifPresent(ticket -> {
-                    tickets.put(later, ticket);
-                    stuck.watch();
-                });
+            if ((exchange != null || skimming) && part instanceof HttpRequest later) {
+                onQueued(later);
             }
             ahead.add(part);
             aheadBytes += RequestDecoder.bytesOf(part);
@@ -126,9 +122,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        failQueued();
-        ahead.forEach(ReferenceCountUtil::release);
-        ahead.clear();
+        discardAhead();
+        queued.failAll();
         if (exchange != null) {
             exchange.close();
         }
@@ -163,29 +158,56 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         }
     }
 
-    /** A request that was read whole leaves its rows, so that its retry ends the ticket. */
-    private void failQueued() {
-        var lines = new ByteBuilder();
-        Tickets.Ticket ticket = null;
-        for (HttpObject part : ahead) {
-            if (part instanceof HttpRequest request) {
-                ticket = request.uri().startsWith(WriteBody.PATH) ? tickets.get(request) : null;
-                lines.clear();
-            }
-            if (ticket != null && part instanceof HttpContent content) {
-                lines.add(ByteBufUtil.getBytes(content.content()));
-                if (part instanceof LastHttpContent && part.decoderResult().isSuccess()) {
-                    LiveWriters.settle(ticket, WriteLines.encode(lines));
-                    tickets.values().remove(ticket);
-                }
-            }
+    @Override
+    public boolean hasQueue() {
+        return !ahead.isEmpty();
+    }
+
+    @Override
+    public boolean isInLongBody() {
+        return exchange != null
+                && !exchange.isReceived()
+                && HttpUtil.getContentLength(exchange.request, Long.MAX_VALUE) > MOST_AHEAD_BYTES;
+    }
+
+    @Override
+    public void skim() {
+        skimming = true;
+        ChannelHandlerContext context = channel.pipeline().context(this);
+        if (context != null) {
+            channel.post(() -> advance(context));
         }
-        tickets.values().forEach(Tickets.Ticket::fail);
-        tickets.clear();
+    }
+
+    @Override
+    public void hangUp() {
+        OpenWrites.hangUpOnceAnswered(
+                channel, "too many requests wait on this connection. Send them again, on several.");
+    }
+
+    private void onQueued(HttpRequest request) {
+        pipelines = true;
+        writers.spaceOf(request, channel).ifPresent(space -> {
+            queued.add(request, writers.open(space, channel.earliestNanos()));
+            stuck.watch();
+        });
+        if (!skimming && (unread == null || unread.isOver())) {
+            unread = writers.spaceOfCaller(request, channel)
+                    .map(space -> new UnreadRequests(channel, this, nanos -> writers.open(space, nanos)))
+                    .orElse(null);
+        }
+    }
+
+    private void discardAhead() {
+        for (HttpObject part = ahead.poll(); part != null; part = ahead.poll()) {
+            queued.discard(part);
+            ReferenceCountUtil.release(part);
+        }
+        aheadBytes = 0;
     }
 
     private void advance(ChannelHandlerContext context) {
-        while (retire(context) && !ahead.isEmpty() && (exchange == null || !exchange.isReceived())) {
+        while (retire(context) && !ahead.isEmpty() && (exchange == null ? !skimming : !exchange.isReceived())) {
             HttpObject part = ahead.remove();
             long bytes = RequestDecoder.bytesOf(part);
             aheadBytes -= bytes;
@@ -196,8 +218,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
                 ReferenceCountUtil.release(part);
             }
             if (exchange != null && (exchange.isReceived() || ahead.isEmpty())) {
-                closeTicket(exchange);
+                queued.onTaken(exchange);
             }
+        }
+        if (skimming) {
+            discardAhead();
         }
         channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
         lookAhead();
@@ -228,15 +253,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
                 lookAhead();
             };
             channel.eventLoop().schedule(look, SLOW_MS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    /** The tasks before these hand its writes to the gateway. */
-    private void closeTicket(Exchange taken) {
-        Tickets.Ticket ticket = tickets.remove(taken.request);
-        if (ticket != null) {
-            taken.run(ticket::close);
-            taken.whenOver(ticket::close);
         }
     }
 

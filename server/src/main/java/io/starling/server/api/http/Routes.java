@@ -19,7 +19,6 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.UrlParameters;
-import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.Readiness;
 import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.api.watch.WatchBody;
@@ -40,9 +39,10 @@ final class Routes {
     private static final Set<String> QUICK =
             Set.of(WriteBody.PATH, SourceRoutes.WAITING, "/v1/query", WatchStream.PATH, "/readyz");
 
+    final LiveWriters writers;
+
     private final Ports ports;
     private final RequestChecks checks;
-    private final LiveWriters writers;
     private final ReadCalls reads;
     private final OperatorCalls operator;
 
@@ -91,11 +91,6 @@ final class Routes {
                 throw failure;
             };
         }
-    }
-
-    /** Opens a ticket if this request, which has to wait for an earlier one, brings live writes. */
-    Optional<Tickets.Ticket> onQueued(HttpRequest request, Connection connection) {
-        return writers.spaceOf(request, connection).map(space -> writers.open(space, connection.earliestNanos()));
     }
 
     private Exchange.Use<Exchange> check(Exchange exchange) throws IOException {

@@ -59,6 +59,8 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean readsAhead;
     private boolean hasTurn;
     private int restBytes;
+    private long readBytes;
+    private boolean lostBytes;
     private boolean blocked;
     private boolean behindOtherTraffic;
 
@@ -286,6 +288,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         int room = paced ? Math.min(mostBytes, into.writableBytes()) : into.writableBytes();
         unsafe().recvBufAllocHandle().attemptedBytesRead(room);
         int count = into.writeBytes(javaChannel(), room);
+        readBytes += Math.max(0, count);
         pace.onRead(count);
         if (count < room) {
             pace.onEmpty();
@@ -339,6 +342,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
                 javaChannel().read(rest);
                 post(() -> pipeline().fireChannelRead(Unpooled.wrappedBuffer(rest.flip())));
             }
+            lostBytes = hasUnreadBytes();
         } finally {
             super.doClose();
         }
@@ -350,11 +354,25 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     public boolean hasUnreadBytes() {
+        return arrivedBytes() > readBytes;
+    }
+
+    /** All that have reached its socket. */
+    long arrivedBytes() {
         try {
-            return unreadBytes() > 0;
+            return readBytes + unreadBytes();
         } catch (IOException closed) {
-            return false;
+            return readBytes;
         }
+    }
+
+    long readBytes() {
+        return readBytes;
+    }
+
+    /** Whether it was closed with bytes that its pipeline never gets. */
+    boolean hasLostBytes() {
+        return lostBytes;
     }
 
     private int unreadBytes() throws IOException {
