@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.math.LongMath;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Platform;
-import io.starling.cluster.port.Stamp;
 import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.wire.SpaceWord;
 import java.math.RoundingMode;
@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
  */
 final class OverdueFile {
     private static final long SECOND_MICROS = 1_000_000;
-    private static final long LAPSE_MICROS = NANOSECONDS.toMicros(TicketBook.LAPSE_NANOS);
+    private static final long LAPSE_MICROS = NANOSECONDS.toMicros(Freshness.LAPSE_NANOS);
 
     private final NamesFile file;
     private final LongSupplier clockMicros;
@@ -41,7 +41,7 @@ final class OverdueFile {
         if (leftMicros > 0) {
             long lapseNanos = startNanos + MICROSECONDS.toNanos(Math.min(leftMicros, LAPSE_MICROS));
             for (String space : lines.subList(1, lines.size())) {
-                book.open(space, startNanos - Stamp.LATE_NANOS).fail(lapseNanos);
+                book.open(space, startNanos - Freshness.PROMISED_NANOS).fail(lapseNanos);
             }
         }
     }

@@ -13,9 +13,6 @@ public record Stamp(long sentMs, long deadlineMs) {
     /** Its sender stamps its attempts, but no reply has told it the time yet. */
     public static final Stamp UNTIMED = new Stamp(-1, 0);
 
-    /** A write that takes longer to reach a node is missing from results that are called fresh. */
-    public static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
     /** Whether its sender has given it up at this age. An age of 0 is not known. */
     public boolean isGivenUp(long ageNanos) {
         return deadlineMs > 0 && ageNanos > Math.max(0, TimeUnit.MILLISECONDS.toNanos(deadlineMs - sentMs));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.starling.api.v1.SourceStatus;
 import io.starling.api.v1.Watermark;
+import io.starling.cluster.env.Freshness;
 import java.util.Arrays;
 
 /** The watermark of each part of one source, in snapshot time. It is 0 until the part has one, and never goes back. */
@@ -60,7 +61,7 @@ final class Parts {
                 .setParts(watermarks.length)
                 .setBehindMs(MICROSECONDS.toMillis(Math.max(0, snapshot - (oldest == 0 ? since : oldest))));
         for (int part = 0; part < watermarks.length; part++) {
-            if (MICROSECONDS.toNanos(snapshot - watermarks[part]) > WatermarkTimes.STALE_NANOS) {
+            if (MICROSECONDS.toNanos(snapshot - watermarks[part]) > Freshness.PROMISED_NANOS) {
                 status.setPartsBehind(status.getPartsBehind() + 1);
                 if (status.getFirstBehindCount() < MOST_NAMED) {
                     status.addFirstBehind(part);

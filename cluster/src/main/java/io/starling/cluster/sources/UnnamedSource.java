@@ -3,6 +3,7 @@ package io.starling.cluster.sources;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit.Senders;
 import io.starling.cluster.wire.StateEntry;
@@ -41,7 +42,7 @@ final class UnnamedSource {
         inherit(nanos);
         if (phase == Senders.AWAITED) {
             long leftNanos = Math.min(untilNanos - nanos, OTHERS_NANOS);
-            untilNanos = nanos + (behind ? Math.max(leftNanos, WatermarkTimes.STALE_NANOS) : leftNanos);
+            untilNanos = nanos + (behind ? Math.max(leftNanos, Freshness.PROMISED_NANOS) : leftNanos);
         } else if (behind || phase != Senders.BEHIND) {
             enter(behind ? Senders.BEHIND : Senders.HEARD, nanos);
         }
@@ -95,7 +96,7 @@ final class UnnamedSource {
         phase = next;
         untilNanos = nowNanos
                 + switch (next) {
-                    case BEHIND -> WatermarkTimes.STALE_NANOS;
+                    case BEHIND -> Freshness.PROMISED_NANOS;
                     case AWAITED -> AWAITED_NANOS;
                     default -> HEARD_NANOS;
                 };

@@ -2,9 +2,9 @@ package io.starling.cluster.sources;
 
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutNotice;
 import java.util.Map;
@@ -13,8 +13,6 @@ import java.util.TreeMap;
 
 /** Puts each space's oldest watermark on a gateway's own clock, where it goes on ageing if no further cut comes. */
 public final class WatermarkTimes {
-    /** A result is stale once a watermark is older than this. */
-    public static final long STALE_NANOS = MILLISECONDS.toNanos(500);
 
     private static final long UNKNOWN_AGE_NANOS = DAYS.toNanos(1);
 
@@ -25,7 +23,8 @@ public final class WatermarkTimes {
     Cut addTo(Cut cut, CutNotice notice, long nowNanos) {
         if (notice.getSources().hasMadeNanos()) {
             madeNanos.put(notice.getSnapshot(), notice.getSources().getMadeNanos());
-            while (madeNanos.size() > 1 && nowNanos - madeNanos.firstEntry().getValue() > 4 * STALE_NANOS) {
+            while (madeNanos.size() > 1
+                    && nowNanos - madeNanos.firstEntry().getValue() > 4 * Freshness.PROMISED_NANOS) {
                 madeNanos.pollFirstEntry();
             }
         }

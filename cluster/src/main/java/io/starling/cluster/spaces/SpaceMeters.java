@@ -2,8 +2,8 @@ package io.starling.cluster.spaces;
 
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceUse;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Meters;
-import io.starling.cluster.sources.WatermarkTimes;
 import io.starling.cluster.wire.Cut;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,7 +50,7 @@ final class SpaceMeters {
                 .collect(Collectors.toMap(
                         Account::name,
                         account -> nowNanos - cut.getWatermarkNanosOrDefault(account.number, nowNanos)
-                                        > WatermarkTimes.STALE_NANOS
+                                        > Freshness.PROMISED_NANOS
                                 ? 1.0
                                 : 0.0)));
         gauges.forEach(gauge -> gauge.accept(spaces));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.Echo;
 import io.starling.cluster.wire.Envelope;
@@ -147,7 +148,7 @@ public final class Herald {
         } else {
             calledNanos = OptionalLong.empty();
         }
-        boolean late = nowNanos - handedNanos > TicketBook.GRACE_NANOS / 2;
+        boolean late = nowNanos - handedNanos > Freshness.GRACE_NANOS / 2;
         if (late || awaited) {
             say(voice.word(handedNanos).toBuilder().setLast(!late).build());
         }
@@ -175,7 +176,7 @@ public final class Herald {
                 warnGateways(env);
             }
             unheard.accept(word.getSpacesList().stream()
-                    .filter(space -> space.getAgeNanos() >= TicketBook.GRACE_NANOS)
+                    .filter(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS)
                     .toList());
         } else {
             unheard.accept(List.of());

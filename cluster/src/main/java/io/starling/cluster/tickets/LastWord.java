@@ -2,6 +2,7 @@ package io.starling.cluster.tickets;
 
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Freshness;
 
 /**
  * Keeps a node that takes no more writes from exiting too soon. What the leader has not heard would be forgotten, and a failure
@@ -18,7 +19,7 @@ public final class LastWord {
         this.env = env;
         this.voice = voice;
         startNanos = env.nanos();
-        this.patienceNanos = Math.min(patienceNanos, TicketBook.LAPSE_NANOS);
+        this.patienceNanos = Math.min(patienceNanos, Freshness.LAPSE_NANOS);
         this.then = then;
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.ClearCommit;
@@ -65,8 +66,8 @@ public final class Speakers {
         /** Sockets that were overdue at its last word count like the failures that it has told of. */
         boolean leftWritesUnread(long nowNanos) {
             return !word.getLast()
-                    && word.getAgeNanos() >= TicketBook.GRACE_NANOS
-                    && nowNanos - arrivedNanos < TicketBook.LAPSE_NANOS;
+                    && word.getAgeNanos() >= Freshness.GRACE_NANOS
+                    && nowNanos - arrivedNanos < Freshness.LAPSE_NANOS;
         }
     }
 
@@ -93,12 +94,12 @@ public final class Speakers {
     /** Whether the word itself shows a write that a fault has made late. */
     static boolean isOverdue(Word word) {
         return word.getSpacesList().stream()
-                .anyMatch(space -> !space.getLimited() && space.getAgeNanos() >= TicketBook.GRACE_NANOS);
+                .anyMatch(space -> !space.getLimited() && space.getAgeNanos() >= Freshness.GRACE_NANOS);
     }
 
     /** Whether some ticket is so close to making results stale that news of it must not wait for an idle cut. */
     public static boolean isPressing(Word word) {
-        return word.getSpacesList().stream().anyMatch(space -> space.getAgeNanos() >= TicketBook.GRACE_NANOS / 2);
+        return word.getSpacesList().stream().anyMatch(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS / 2);
     }
 
     /** This node has just heard from the leader. Those who have missed its cuts since then have told the voters. */
@@ -126,7 +127,7 @@ public final class Speakers {
         var process = new Speaking(word.getNode(), word.getIncarnation());
         Speaker before = speakers.get(process);
         if (before == null) {
-            speakers.values().removeIf(speaker -> nowNanos - speaker.heardNanos > 2 * TicketBook.LAPSE_NANOS);
+            speakers.values().removeIf(speaker -> nowNanos - speaker.heardNanos > 2 * Freshness.LAPSE_NANOS);
         } else if (!before.assumed && word.getSaidNanos() - before.word.getSaidNanos() <= 0) {
             return false;
         }
@@ -170,7 +171,7 @@ public final class Speakers {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), nowNanos - majorityNanos));
         }
         if (forgottenUntilNanos - nowNanos > 0) {
-            notice.setAgeNanos(Math.max(notice.getAgeNanos(), TicketBook.LAPSE_NANOS))
+            notice.setAgeNanos(Math.max(notice.getAgeNanos(), Freshness.LAPSE_NANOS))
                     .setOverdue(true);
             if (state.configuration().level() >= Level.SEVEN) {
                 commit.setForgottenNanos(forgottenUntilNanos - nowNanos);
@@ -179,7 +180,7 @@ public final class Speakers {
         lateStandbys.clear();
         slowStandbys.forEach((node, wayNanos) -> {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), wayNanos));
-            if (wayNanos >= TicketBook.GRACE_NANOS) {
+            if (wayNanos >= Freshness.GRACE_NANOS) {
                 lateStandbys.add(node);
             }
         });
@@ -220,14 +221,14 @@ public final class Speakers {
                 long ownNanos = wordAgeNanos + space.getAgeNanos();
                 String name = space.getName();
                 notice.putAgesOfSpaces(name, Math.max(ownNanos, notice.getAgesOfSpacesOrDefault(name, 0)));
-                speaker.failing |= !space.getLimited() && ownNanos >= TicketBook.GRACE_NANOS;
+                speaker.failing |= !space.getLimited() && ownNanos >= Freshness.GRACE_NANOS;
                 kept = kept == null
                         ? commit.addWordsBuilder().mergeFrom(speaker.word).clearSpaces()
                         : kept;
                 kept.addSpaces(space.toBuilder().setLeftNanos(Math.max(0, leftNanos)));
             }
         }
-        speaker.late = speaker.failing || ageNanos >= TicketBook.GRACE_NANOS;
+        speaker.late = speaker.failing || ageNanos >= Freshness.GRACE_NANOS;
         notice.setOverdue(notice.getOverdue() || speaker.late);
     }
 
@@ -251,8 +252,7 @@ public final class Speakers {
     private void inherit(ClusterState state) {
         inherited = true;
         ClearCommit last = state.commit().getClear();
-        forgottenUntilNanos =
-                plannedNanos + (haveAllCrashed(state) ? TicketBook.LAPSE_NANOS : last.getForgottenNanos());
+        forgottenUntilNanos = plannedNanos + (haveAllCrashed(state) ? Freshness.LAPSE_NANOS : last.getForgottenNanos());
         last.getWordsList().forEach(word -> onWord(word, plannedNanos));
         for (NodeRecord gateway : state.configuration().gateways()) {
             Word word = Word.newBuilder()

@@ -1,10 +1,7 @@
 package io.starling.cluster.tickets;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.starling.cluster.env.Env;
-import io.starling.cluster.port.Stamp;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,14 +17,9 @@ import org.jspecify.annotations.Nullable;
  * into one of that kind for their space, so nothing is ever pushed out. Any thread may call it.
  */
 public final class TicketBook {
-    /** A retry has this long to apply. The rest of the promised 500 ms is for the way to the subscribers. */
-    public static final long GRACE_NANOS = MILLISECONDS.toNanos(400);
-
-    /** A sender who has not tried again for 10 s has given the write up. A later ticket takes over without a gap. */
-    public static final long LAPSE_NANOS = SECONDS.toNanos(10) + Stamp.LATE_NANOS;
 
     /** Younger tickets that have not failed count for all spaces, which keeps the usual word short. */
-    private static final long USUAL_NANOS = GRACE_NANOS / 4;
+    private static final long USUAL_NANOS = Freshness.GRACE_NANOS / 4;
 
     private static final long MOST_BYTES = 64 << 20;
     private static final int ROOM_PARTS = 16;
@@ -118,7 +110,7 @@ public final class TicketBook {
 
     /** The space's own limits have just refused writes. */
     public synchronized void onLimited(String space) {
-        pageOf(space).limitedUntilNanos = env.nanos() + LAPSE_NANOS;
+        pageOf(space).limitedUntilNanos = env.nanos() + Freshness.LAPSE_NANOS;
     }
 
     /** If not, rows of this size need not be read. */
@@ -175,8 +167,8 @@ public final class TicketBook {
         Page page = pages.get(space);
         long now = env.nanos();
         return page != null
-                && (ageNanos(page.open, now) >= GRACE_NANOS
-                        || (page.overflow != null && page.overflow.lapseNanos - now > 2 * GRACE_NANOS));
+                && (ageNanos(page.open, now) >= Freshness.GRACE_NANOS
+                        || (page.overflow != null && page.overflow.lapseNanos - now > 2 * Freshness.GRACE_NANOS));
     }
 
     /** Gives each of the space's failed writes once, oldest first. */
@@ -201,8 +193,8 @@ public final class TicketBook {
 
     /** An overdue ticket that is still open fails if its node falls silent. */
     private static long leftNanos(Page page, long nowNanos) {
-        if (ageNanos(page.open, nowNanos) >= GRACE_NANOS) {
-            return LAPSE_NANOS;
+        if (ageNanos(page.open, nowNanos) >= Freshness.GRACE_NANOS) {
+            return Freshness.LAPSE_NANOS;
         }
         return page.failed.isEmpty() ? 0 : page.lapsing.last().lapseNanos - nowNanos;
     }
@@ -297,8 +289,9 @@ public final class TicketBook {
             }
         }
         pages.values()
-                .removeIf(page ->
-                        page.open.isEmpty() && page.failed.isEmpty() && nowNanos - page.usedNanos > LAPSE_NANOS);
+                .removeIf(page -> page.open.isEmpty()
+                        && page.failed.isEmpty()
+                        && nowNanos - page.usedNanos > Freshness.LAPSE_NANOS);
     }
 
     private void charge(Page page, int size) {

@@ -1,18 +1,15 @@
 package io.starling.cluster.writes;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cluster.cuts.Lease;
+import io.starling.cluster.env.Freshness;
 
 /**
  * For how long a write may be under way from each hop on, which gives that hop its {@link io.starling.api.flow.Window}.
  * An earlier hop gets more than a later one, so that the later never runs dry. Any thread may ask.
  */
 final class Credit {
-    /** With the way to a subscriber, this leaves room within 500 ms. */
-    private static final long SENDERS_NANOS = MILLISECONDS.toNanos(250);
 
-    private static final long LIVE_NANOS = MILLISECONDS.toNanos(150);
+    private static final long LIVE_NANOS = Freshness.STAGE_NANOS;
 
     /** Live writes wait behind what is under way of a load. */
     private static final long LOAD_NANOS = LIVE_NANOS / 2;
@@ -55,7 +52,7 @@ final class Credit {
 
     /** Slow rounds earn senders more only once results are stale anyway. */
     long ofSendersNanos() {
-        return SENDERS_NANOS + 2 * (stale ? Math.max(ledgerNanos, roundTripNanos) : distanceNanos);
+        return Freshness.CREDIT_NANOS + 2 * (stale ? Math.max(ledgerNanos, roundTripNanos) : distanceNanos);
     }
 
     long ofBatchesNanos(boolean live) {

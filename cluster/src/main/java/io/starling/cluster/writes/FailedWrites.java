@@ -1,7 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
-import io.starling.cluster.port.Stamp;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.shards.Masks;
@@ -46,7 +46,7 @@ final class FailedWrites implements Tickets {
 
             @Override
             public void fail() {
-                ticket.fail(env.nanos() + TicketBook.LAPSE_NANOS);
+                ticket.fail(env.nanos() + Freshness.LAPSE_NANOS);
             }
 
             @Override
@@ -98,8 +98,8 @@ final class FailedWrites implements Tickets {
 
     /** Its sender gave it up by then. A renewal is also missing if its mark has expired since the first try. */
     void onGivenUp(String space, Writes request, long failedNanos) {
-        onRefused(space, request, failedNanos - Stamp.LATE_NANOS, failedNanos);
-        if (request.holdingNanos() > request.givenUpNanos() + Stamp.LATE_NANOS) {
+        onRefused(space, request, failedNanos - Freshness.PROMISED_NANOS, failedNanos);
+        if (request.holdingNanos() > request.givenUpNanos() + Freshness.PROMISED_NANOS) {
             fail(
                     voice.book.open(space, env.nanos() - request.holdingNanos()),
                     space,
@@ -119,7 +119,7 @@ final class FailedWrites implements Tickets {
             Writes request,
             long failedNanos,
             Function<SortedRows, List<FailedRow>> pick) {
-        long lapseNanos = failedNanos + TicketBook.LAPSE_NANOS;
+        long lapseNanos = failedNanos + Freshness.LAPSE_NANOS;
         if (voice.book.hasRoom(space, request.bytes())) {
             request.admitOnly(request.count(), request.whyNotAll());
             SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));
@@ -133,7 +133,7 @@ final class FailedWrites implements Tickets {
     /** The log no longer answers for the piece, so its sender may have had it applied elsewhere. */
     void onStranded(Piece piece) {
         if (piece.ticket != null && !piece.ticket.hasFailed()) {
-            piece.ticket.fail(piece.rows.pick(Masks.ALL), env.nanos() + TicketBook.LAPSE_NANOS);
+            piece.ticket.fail(piece.rows.pick(Masks.ALL), env.nanos() + Freshness.LAPSE_NANOS);
         }
     }
 
@@ -146,16 +146,16 @@ final class FailedWrites implements Tickets {
         // If the request was too long on its way here, its sender's next one is presumably on that way now. But if the
         // ledger had it all already, the sender has found a quicker way.
         long wayNanos = piece.request.arrival.earliestNanos() - piece.request.sentNanos;
-        if (wayNanos > Stamp.LATE_NANOS && piece.broughtNews()) {
+        if (wayNanos > Freshness.PROMISED_NANOS && piece.broughtNews()) {
             voice.book
                     .open(piece.request.account.name(), piece.request.sentNanos)
-                    .fail(nowNanos + Math.min(wayNanos + TicketBook.GRACE_NANOS, TicketBook.LAPSE_NANOS));
+                    .fail(nowNanos + Math.min(wayNanos + Freshness.GRACE_NANOS, Freshness.LAPSE_NANOS));
         }
         long failedShards = byLedger ? piece.staleShards : Masks.ALL;
         if (failedShards == 0) {
             ticket.close();
         } else {
-            ticket.fail(piece.rows.pick(failedShards), nowNanos + TicketBook.LAPSE_NANOS);
+            ticket.fail(piece.rows.pick(failedShards), nowNanos + Freshness.LAPSE_NANOS);
         }
     }
 }

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.spaces.FillingTurns;
-import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Beat;
@@ -83,7 +83,7 @@ final class GatewayLog {
         lanes = List.of(live, loads);
         probedNanos = env.nanos();
         holdingUntilNanos = probedNanos;
-        committedNanos = probedNanos - TicketBook.GRACE_NANOS;
+        committedNanos = probedNanos - Freshness.GRACE_NANOS;
     }
 
     boolean isIdle() {
@@ -252,7 +252,7 @@ final class GatewayLog {
 
     /** The node may not serve. Where cuts are only slow, they still commit what it has let in, so that keeps its chance. */
     void refuseAll(String why) {
-        fail(env.nanos() - committedNanos < TicketBook.GRACE_NANOS ? PATIENCE_NANOS : 0, why);
+        fail(env.nanos() - committedNanos < Freshness.GRACE_NANOS ? PATIENCE_NANOS : 0, why);
     }
 
     /** Comes before each beat too, which after a stall would let old writes apply as if they were new. */
@@ -271,7 +271,7 @@ final class GatewayLog {
 
     /** Without a log, a live write waits only while its sender still has the time to retry it elsewhere unnoticed. */
     private void turnAwayLive() {
-        while (live.waitNanos(env.nanos()) >= TicketBook.GRACE_NANOS / 3) {
+        while (live.waitNanos(env.nanos()) >= Freshness.GRACE_NANOS / 3) {
             live.waiting
                     .removeFirst()
                     .turnAway("The node is out of touch with its cluster's leader. Try another node.");

@@ -1,6 +1,6 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.port.Stamp;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.tickets.TicketBook;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
@@ -26,14 +26,14 @@ final class HeldWrites {
 
     /** Takes any live request. */
     void onRequest(String space, Writes request, long sentNanos, long nowNanos) {
-        long droppedNanos = request.droppedNanos() == 0 ? 0 : request.droppedNanos() + Stamp.LATE_NANOS;
+        long droppedNanos = request.droppedNanos() == 0 ? 0 : request.droppedNanos() + Freshness.PROMISED_NANOS;
         // A sender without a name can withdraw nothing, so its wait stands for its next writes only once it is overdue.
-        long unnamedNanos = request.heldNanos() < TicketBook.GRACE_NANOS ? 0 : request.heldNanos();
+        long unnamedNanos = request.heldNanos() < Freshness.GRACE_NANOS ? 0 : request.heldNanos();
         long ageNanos = Math.max(droppedNanos, request.sender() != 0 ? request.holdingNanos() : unnamedNanos);
         if (request.sender() != 0) {
             replace(new Sender(space, request.sender()), ageNanos, sentNanos, nowNanos);
         } else if (ageNanos != 0) {
-            book.open(space, sentNanos - ageNanos).fail(nowNanos + Stamp.LATE_NANOS);
+            book.open(space, sentNanos - ageNanos).fail(nowNanos + Freshness.PROMISED_NANOS);
         }
     }
 

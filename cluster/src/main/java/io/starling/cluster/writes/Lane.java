@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.starling.api.flow.Overload;
 import io.starling.api.flow.Pacer;
 import io.starling.api.flow.Window;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.HostLag;
 import java.util.ArrayDeque;
@@ -30,7 +31,7 @@ final class Lane {
     private static final int ENOUGH_ROWS = 8192 - Piece.BOUNDS.rows();
 
     /** Senders who keep to their credit wait for far less. */
-    private static final long LIVE_WAIT_NANOS = MILLISECONDS.toNanos(500);
+    private static final long LIVE_WAIT_NANOS = Freshness.PROMISED_NANOS;
 
     /** It still has time for its answer once it is sent. */
     private static final long LOAD_WAIT_NANOS = MILLISECONDS.toNanos(2_000);

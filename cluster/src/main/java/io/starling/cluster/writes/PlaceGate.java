@@ -1,9 +1,9 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.FillingTurns;
-import io.starling.cluster.tickets.TicketBook;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.Set;
 /** Says, for one batch, which pieces must wait for one of the {@link FillingTurns}. Those of other spaces pass them. */
 final class PlaceGate {
     /** Then a piece goes without places, so that only its new ids are refused, and nothing turns stale. */
-    private static final long PATIENCE_NANOS = TicketBook.GRACE_NANOS / 2;
+    private static final long PATIENCE_NANOS = Freshness.GRACE_NANOS / 2;
 
     private final Env env;
     private final FillingTurns turns;

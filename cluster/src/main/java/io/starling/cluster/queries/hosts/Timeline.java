@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.sources.WatermarkTimes;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
@@ -16,8 +16,6 @@ import java.util.concurrent.TimeUnit;
 
 /** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
 public final class Timeline {
-    /** Leaves room, within the promised 500 ms, for the wait until the next progress. */
-    private static final long STALE_NANOS = TimeUnit.MILLISECONDS.toNanos(430);
 
     private static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
     private static final long LEAST_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -89,8 +87,8 @@ public final class Timeline {
         int last = clear.size() - 1;
         for (int earlier = last; earlier >= 0; earlier--) {
             long fallNanos = clear.get(earlier).lowerTo(newest);
-            if (fallNanos > WatermarkTimes.STALE_NANOS - STALE_NANOS) {
-                pongsMisleadUntilNanos = env.nanos() + 2 * WatermarkTimes.STALE_NANOS;
+            if (fallNanos > Freshness.PROMISED_NANOS - Freshness.STALE_NANOS) {
+                pongsMisleadUntilNanos = env.nanos() + 2 * Freshness.PROMISED_NANOS;
             } else if (fallNanos == 0) {
                 break;
             }
@@ -158,7 +156,7 @@ public final class Timeline {
         long ageNanos = ageNanos(snapshot, nowNanos);
         long triedNanos = cut < 0 ? 0 : clearAgeNanos(space, cut, nowNanos);
         long awaitedNanos = Math.max(sourcesNanos, triedNanos);
-        return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, WatermarkTimes.STALE_NANOS));
+        return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, Freshness.PROMISED_NANOS));
     }
 
     public boolean isStale(int space, long snapshot, long nowNanos) {
@@ -170,14 +168,15 @@ public final class Timeline {
     /** Whether cuts come in time, and say that even their own snapshot is stale. All gateways get the same cuts. */
     public boolean isStaleEverywhere(int space, long nowNanos) {
         return !snapshots.isEmpty()
-                && nowNanos - askedNanos < STALE_NANOS
+                && nowNanos - askedNanos < Freshness.STALE_NANOS
                 && !isFresh(space, snapshots.size() - 1, askedNanos)
                 && lease.refusal(nowNanos).isEmpty();
     }
 
     /** Whether even the newest cut lacks writes. Then no choice of hosts makes any result fresh. */
     boolean lacksWrites(long nowNanos) {
-        return !snapshots.isEmpty() && (hasOverdueWrites() || nowNanos - coveredNanos.topLong() > STALE_NANOS);
+        return !snapshots.isEmpty()
+                && (hasOverdueWrites() || nowNanos - coveredNanos.topLong() > Freshness.STALE_NANOS);
     }
 
     /** Snapshots before this one are too old to be fresh. */
@@ -204,7 +203,7 @@ public final class Timeline {
     public long staleBefore(int space) {
         int first = pongsMisleadUntilNanos - env.nanos() > 0 ? 0 : snapshots.size();
         for (int cut = snapshots.size() - 1; cut >= first; cut--) {
-            if (clearAgeNanos(space, cut, newestClear.getMadeNanos()) > STALE_NANOS) {
+            if (clearAgeNanos(space, cut, newestClear.getMadeNanos()) > Freshness.STALE_NANOS) {
                 return Math.max(warnedBefore, snapshots.getLong(cut));
             }
         }
@@ -220,10 +219,10 @@ public final class Timeline {
     private boolean isFresh(int space, int cut, long nowNanos) {
         return cut >= 0
                 && snapshots.getLong(cut) >= warnedBefore
-                && nowNanos - coveredNanos.getLong(cut) <= STALE_NANOS
-                && clearAgeNanos(space, cut, nowNanos) <= STALE_NANOS
-                && nowNanos - watermarkNanos(space, cut) <= WatermarkTimes.STALE_NANOS
-                && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= WatermarkTimes.STALE_NANOS;
+                && nowNanos - coveredNanos.getLong(cut) <= Freshness.STALE_NANOS
+                && clearAgeNanos(space, cut, nowNanos) <= Freshness.STALE_NANOS
+                && nowNanos - watermarkNanos(space, cut) <= Freshness.PROMISED_NANOS
+                && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= Freshness.PROMISED_NANOS;
     }
 
     /** A cut's watermark holds for the snapshot before it too. A space without sources is as fresh as the cut. */

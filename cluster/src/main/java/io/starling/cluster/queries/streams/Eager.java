@@ -1,11 +1,11 @@
 package io.starling.cluster.queries.streams;
 
-import static io.starling.cluster.sources.WatermarkTimes.STALE_NANOS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Progress;
 import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.queries.hosts.Timeline;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -128,7 +128,8 @@ final class Eager implements Progression {
      * the larger the step must therefore be, or a full link would get ever fuller.
      */
     private boolean isWorthTelling(long reached, long told, long nowNanos) {
-        long lateNanos = Math.min(timeline.ageNanos(reached, nowNanos), STALE_NANOS) - STALE_NANOS / 4;
+        long lateNanos =
+                Math.min(timeline.ageNanos(reached, nowNanos), Freshness.PROMISED_NANOS) - Freshness.PROMISED_NANOS / 4;
         return NANOSECONDS.toMicros(lateNanos) / PARTS_OF_LATENESS <= Math.max(0, reached - told);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Progress;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.model.Invariant;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import java.util.List;
  * holds the others up until they would go stale is left out and called stale itself.
  */
 final class InOrder implements Progression {
-    /** By its own clock, a subscriber takes a progress that is 440 ms old for stale. */
-    private static final long OLDEST_AWAITED_NANOS = MILLISECONDS.toNanos(370);
 
     /** Above the time between anchors, so that hosts which skip different snapshots can still meet. */
     private static final long LEAST_GAIN_NANOS = MILLISECONDS.toNanos(120);
@@ -151,7 +150,7 @@ final class InOrder implements Progression {
     /** The newest snapshot at which all that is worth waiting for is exact, or else that of the last progress. */
     private long choose(int queries, long nowNanos) {
         long lead = coverage.lead(timeline.newest());
-        boolean patient = timeline.ageNanos(snapshot, nowNanos) < OLDEST_AWAITED_NANOS;
+        boolean patient = timeline.ageNanos(snapshot, nowNanos) < Freshness.AWAITED_NANOS;
         List<Coverage.Tie> ties = new ArrayList<>();
         Coverage.Tie last = null;
         for (Coverage.Tie tie : coverage.ties()) {

@@ -1,7 +1,6 @@
 package io.starling.cluster.queries.streams;
 
-import static io.starling.cluster.sources.WatermarkTimes.STALE_NANOS;
-
+import io.starling.cluster.env.Freshness;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -34,7 +33,7 @@ final class Pings {
         int count = countBy(coveredNanos);
         long pong = count == 0 ? 0 : tokens.getLong(count - 1);
         // A later progress of an eager stream may be for any older snapshot that is still fresh.
-        int needless = Math.max(0, countBy(coveredNanos - STALE_NANOS) - 1);
+        int needless = Math.max(0, countBy(coveredNanos - Freshness.PROMISED_NANOS) - 1);
         tokens.removeElements(0, needless);
         arrivedNanos.removeElements(0, needless);
         return pong;

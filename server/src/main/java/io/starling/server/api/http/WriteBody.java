@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.flow.Window;
 import io.starling.api.v1.WriteReply;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Encodings;
@@ -57,7 +58,7 @@ final class WriteBody implements Body, Lines.Taker {
     private static final int MOST_KEPT_LINES = 20_000;
 
     /** Bad lines are slow to read. A body that is mostly those would otherwise make other spaces stale. */
-    private static final long MOST_WAIT_BEHIND_BAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long MOST_WAIT_BEHIND_BAD_NANOS = Freshness.STAGE_NANOS;
 
     private static final int BAD_LINES_BETWEEN_LOOKS = 256;
 

@@ -2,7 +2,7 @@ package io.starling.server.api.standby;
 
 import com.google.common.collect.Lists;
 import io.starling.api.Cursor;
-import io.starling.cluster.port.Stamp;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets.Ticket;
 import io.starling.cluster.port.Writes;
 import io.starling.model.Limits;
@@ -94,7 +94,7 @@ final class KeptWrites {
     /** The gateway has answered a question of this time. */
     synchronized void onAlive(long askedNanos) {
         doubt(piece -> piece.isOnItsWay() && askedNanos - piece.passedNanos > READ_WITHIN_NANOS);
-        while (!pieces.isEmpty() && askedNanos - pieces.element().passedNanos > Stamp.LATE_NANOS) {
+        while (!pieces.isEmpty() && askedNanos - pieces.element().passedNanos > Freshness.PROMISED_NANOS) {
             free(pieces.remove());
         }
     }
