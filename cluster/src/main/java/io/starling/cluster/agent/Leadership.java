@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.Poll;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which node leads, as far as this one knows. While none polls it, it asks the seeds and the voters. */
 final class Leadership {
-    private static final long LOST_NANOS = MILLISECONDS.toNanos(1_200);
+    private static final long LOST_NANOS = Silences.LEADER_NANOS;
     private static final long DEPOSED_NANOS = MILLISECONDS.toNanos(500);
 
     private final Env env;

@@ -1,5 +1,6 @@
 package io.starling.cluster.consensus;
 
+import io.starling.cluster.env.Silences;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -7,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * for its first steps. It then falls back as far as the leader's silences allow, and all the way after a calm second.
  */
 final class ElectionTimeout {
-    private static final long LEAST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long LEAST_NANOS = Silences.ELECTION_NANOS;
     private static final long MOST_NANOS = 64 * LEAST_NANOS;
     private static final long ORDINARY_SILENCE_NANOS = LEAST_NANOS / 2;
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(1);

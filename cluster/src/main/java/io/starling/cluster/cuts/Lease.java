@@ -1,5 +1,6 @@
 package io.starling.cluster.cuts;
 
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.Unready.Cause;
 import io.starling.cluster.wire.Cut;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * arrives. Its way is then not counted, as far as the gateway has a newer proof of its own.
  */
 public final class Lease {
-    /** Longer than an election, and short enough that a node that is cut off refuses within a second. */
-    public static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
+    public static final long TERM_NANOS = Silences.LEASE_NANOS;
 
     /** Longer than a slow election, which must end no stream. */
     private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -1,10 +1,10 @@
 package io.starling.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedOffer;
@@ -24,7 +24,7 @@ import java.util.TreeMap;
  * lost leader is thus replaced as a source during the election, when nobody has anything else to do.
  */
 final class Sources {
-    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
+    private static final long PATIENCE_NANOS = Silences.FEED_NANOS;
 
     /** All hosts of a late node turn at once. The more they are, the more that burdens the next one. */
     private static final long PATIENCE_NANOS_PER_HOST = MICROSECONDS.toNanos(400);

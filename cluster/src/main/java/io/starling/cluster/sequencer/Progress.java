@@ -3,6 +3,7 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.env.Silences;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,8 +14,7 @@ import java.util.List;
  * sealing would then only refuse more writes.
  */
 final class Progress {
-    /** With the time between cuts and the way to a subscriber, this must leave room within 500 ms. */
-    static final long PATIENCE_NANOS = MILLISECONDS.toNanos(280);
+    static final long PATIENCE_NANOS = Silences.SEAL_NANOS;
 
     /** After all were late, they do not catch up at quite the same moment. */
     private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(50);

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.ClearCommit;
 import io.starling.cluster.wire.ClearNotice;
@@ -27,8 +28,7 @@ import java.util.stream.Stream;
  * After a crash of all nodes nobody has the last words, so results are stale until any failure from before has lapsed.
  */
 public final class Speakers {
-    /** Long enough for a node to turn to the witnesses, and short enough that losing one makes nothing stale. */
-    static final long SILENCE_NANOS = MILLISECONDS.toNanos(180);
+    static final long SILENCE_NANOS = Silences.WORD_NANOS;
 
     /** If cuts are further apart, the leader may have been the one that did not listen. */
     private static final long LISTENING_NANOS = MILLISECONDS.toNanos(120);

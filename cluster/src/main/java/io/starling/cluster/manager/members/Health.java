@@ -3,6 +3,7 @@ package io.starling.cluster.manager.members;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
@@ -16,7 +17,7 @@ import java.util.Map;
  * long been served by others when it does, so it can take its time: all that follows is that such a node gets no duties.
  */
 final class Health {
-    static final long SILENT_NANOS = MILLISECONDS.toNanos(600);
+    static final long SILENT_NANOS = Silences.MEMBER_NANOS;
     static final long LOST_NANOS = SECONDS.toNanos(8);
     static final long LATE_NANOS = MILLISECONDS.toNanos(15);
     /** A node is unusual at this many times the median. */

@@ -2,6 +2,7 @@ package io.starling.cluster.queries.hosts;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.env.Silences;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
@@ -10,8 +11,7 @@ public final class HostDelay {
     /** How much more than the grace a host may be later than a twin. */
     private static final long MARGIN_NANOS = MILLISECONDS.toNanos(50);
 
-    /** Longer than a network pauses. */
-    private static final long GONE_NANOS = MILLISECONDS.toNanos(400);
+    private static final long GONE_NANOS = Silences.HOST_NANOS;
 
     /** In this time the memory of its lateness fades to about a third. */
     static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.EventExecutor;
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
@@ -46,8 +47,7 @@ public final class GatewayLink {
     /** The link is slow once it has been too slow for this long, and ends after ten times as long. */
     private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(420);
+    private static final long SILENCE_NANOS = Silences.PASSAGE_NANOS;
 
     /** After this silence the node accounts for the writes that it has passed on, in time for results to turn stale. */
     private static final long DOUBT_NANOS = QUICK_NANOS + ASK_NANOS;
