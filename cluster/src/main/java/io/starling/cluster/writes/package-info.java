@@ -11,7 +11,7 @@
  *   <li>{@code OpenBatch} collects the ledger's outcomes, and {@code EncodedReply} lays them out for the caller.
  * </ol>
  *
- * A live request that does not get through goes to {@code MissingWrites}, so that results are stale without it.
+ * A live request that does not get through goes to {@code FailedWrites}, which keeps its ticket, so that results are stale without it.
  */
 @NullMarked
 package io.starling.cluster.writes;
