@@ -1,8 +1,6 @@
 package io.starling.cluster.agent;
 
-import io.starling.cluster.env.Border;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.tickets.Herald;
 import io.starling.cluster.wire.View;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -18,7 +16,6 @@ final class Acquaintances implements Herald.Audience {
     private static final int MOST_CALLERS = 16;
 
     private final Env env;
-    private final Border border;
     private final Leadership leadership;
 
     /** The other ledger nodes, and this node if it is a gateway. */
@@ -29,9 +26,8 @@ final class Acquaintances implements Herald.Audience {
 
     private List<String> gateways = List.of();
 
-    Acquaintances(Env env, Border border, Leadership leadership) {
+    Acquaintances(Env env, Leadership leadership) {
         this.env = env;
-        this.border = border;
         this.leadership = leadership;
         file = new NamesFile(env, "witnesses");
     }
@@ -59,13 +55,6 @@ final class Acquaintances implements Herald.Audience {
         gateways = view.getGatewaysList().stream()
                 .map(gateway -> gateway.getNode())
                 .toList();
-    }
-
-    /** A node that has never joined does not know its cluster's level. Release 0.6.0 ignores a word. */
-    @Override
-    public boolean takesWords() {
-        return env.level().current() >= Level.SIX
-                || (!border.hasJoined() && env.level().newest() >= Level.SIX);
     }
 
     @Override

@@ -132,7 +132,7 @@ public final class Agent implements Actor {
             reach.start();
         }
         border.open(affiliation.own(), restarted);
-        acquaintances = new Acquaintances(env, border, leadership);
+        acquaintances = new Acquaintances(env, leadership);
         broker = new Broker(env);
         witness = new Witness(env, acquaintances);
         herald = voice.map(

@@ -38,9 +38,6 @@ public final class Herald {
 
     /** What the node knows of its cluster. */
     public interface Audience {
-        /** False at level 5, where debts stand in for words. */
-        boolean takesWords();
-
         /** By its view, or by its last one if it has just started. */
         boolean isGateway();
 
@@ -107,7 +104,7 @@ public final class Herald {
 
     /** Has the node that answered last put the sieve's question to the copies. */
     public void ask(SieveMessage question) {
-        if (!contact.isEmpty() && audience.takesWords()) {
+        if (!contact.isEmpty()) {
             env.send(
                     new Address(contact, Address.AGENT),
                     Envelope.newBuilder()
@@ -118,9 +115,7 @@ public final class Herald {
 
     private void tick() {
         long now = env.nanos();
-        if (!audience.takesWords()) {
-            return;
-        } else if (!audience.isGateway() && voice.book.sleeps(wake)) {
+        if (!audience.isGateway() && voice.book.sleeps(wake)) {
             watchIntake(now);
             return;
         }

@@ -6,7 +6,6 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Handles;
@@ -28,7 +27,6 @@ final class BatchEncoder {
 
     private final Hints hints;
     private final long seed;
-    private final Level level;
     private final LongSupplier newestSnapshot;
     private final DoubleConsumer handlesCounter;
     private final DoubleConsumer bytesCounter;
@@ -55,7 +53,6 @@ final class BatchEncoder {
     /** Takes the seed with which the rows were packed. */
     BatchEncoder(Env env, long seed, LongSupplier newestSnapshot) {
         this.seed = seed;
-        level = env.level();
         this.newestSnapshot = newestSnapshot;
         hints = new Hints(env.room());
         handlesCounter =
@@ -171,8 +168,7 @@ final class BatchEncoder {
     }
 
     private EncodedBatch write(int dearRows, AwaitedHints awaited) {
-        int words = handles == 0 ? 0 : level.current() >= Level.SIX ? 2 : 1;
-        int legendBytes = writer.encode(sheet).legendBytes() + words * Long.BYTES;
+        int legendBytes = writer.encode(sheet).legendBytes() + (handles == 0 ? 0 : 2 * Long.BYTES);
         int size = legendBytes + Long.bitCount(shardsWithHandles) * Long.BYTES;
         int[] rows = new int[Shards.COUNT];
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -183,10 +179,7 @@ final class BatchEncoder {
         ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         out.position(writer.writeLegend(bytes, 0));
         if (handles > 0) {
-            out.putLong(seed);
-        }
-        if (words == 2) {
-            out.putLong(HintTable.startOf(oldestPeriod));
+            out.putLong(seed).putLong(HintTable.startOf(oldestPeriod));
         }
         var entries = new ByteString[Shards.COUNT];
         for (int shard = 0; shard < Shards.COUNT; shard++) {

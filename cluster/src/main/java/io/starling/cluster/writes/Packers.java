@@ -1,7 +1,6 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Writes;
@@ -16,13 +15,11 @@ final class Packers {
     /** For the check of {@link Handles}. */
     final long seed;
 
-    private final Level level;
     private final Spares<Packer> packers;
     private final Spares<SortedRows> spareRows;
     private volatile CutNotice newestCut;
 
     Packers(Env env) {
-        level = env.level();
         seed = env.random().nextLong();
         packers = new Spares<>(() -> new Packer(seed), Packer::capacity, env.room());
         spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
@@ -66,7 +63,7 @@ final class Packers {
         Packer packer = packers.take();
         List<SortedRows> pieces =
                 packer.pack(writes, request.isLive(), newestCut, Piece.BOUNDS, this::blank, request.outcomes);
-        packer.succession.link(pieces, request.turn, request.ledgerRefusals, level.current());
+        packer.succession.link(pieces, request.turn, request.ledgerRefusals);
         packers.give(packer);
         return pieces;
     }

@@ -3,7 +3,6 @@ package io.starling.cluster.writes;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.port.OpenReports;
 import io.starling.cluster.port.ReportVersion;
@@ -25,7 +24,7 @@ final class Succession {
 
     private final long[] prints = new long[1024];
 
-    void link(List<SortedRows> pieces, Turn turn, OpenReports.Fate fate, int level) {
+    void link(List<SortedRows> pieces, Turn turn, OpenReports.Fate fate) {
         if (turn.isWhole() && !repeatsAnId(pieces)) {
             return;
         }
@@ -37,7 +36,7 @@ final class Succession {
             Sheet sheet = piece.sheet();
             for (int row = 0; row < sheet.rows(); row++) {
                 int write = piece.firstWrite() + row;
-                boolean isMark = level >= Level.SIX && sheet.get(Columns.KIND, row, 0) == Write.Op.MARK_VALUE;
+                boolean isMark = sheet.get(Columns.KIND, row, 0) == Write.Op.MARK_VALUE;
                 if (!isMark && !hasVersion(sheet, row)) {
                     continue;
                 }
@@ -53,7 +52,7 @@ final class Succession {
                 }
                 long epoch = sheet.get(Columns.EPOCH, row, 0);
                 long seq = sheet.get(Columns.SEQ, row, 0);
-                long fixMillis = level >= Level.SIX ? sheet.get(Columns.FIX_MILLIS, row, NO_FIX) : NO_FIX;
+                long fixMillis = sheet.get(Columns.FIX_MILLIS, row, NO_FIX);
                 OpenReports.Earlier earlier = isMark
                         ? open.earlier(piece.print(row))
                         : open.add(piece.print(row), new OpenReports.Report(epoch, seq, fixMillis, fate, write));

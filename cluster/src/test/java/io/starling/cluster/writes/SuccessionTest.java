@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.port.Turn;
 import io.starling.cluster.port.Writes;
@@ -87,7 +86,7 @@ class SuccessionTest {
                 new Packers.Bounds(2, 1 << 20),
                 count -> new SortedRows(),
                 new EncodedReply(writes, () -> 0));
-        packer.succession.link(pieces, turn, fate, Level.ofThisRelease());
+        packer.succession.link(pieces, turn, fate);
         return pieces.stream()
                 .flatMap(piece -> IntStream.range(0, piece.writes())
                         .mapToObj(row -> piece.sheet().get(column, row)))
