@@ -107,7 +107,7 @@ public final class Speakers {
         ledNanos = nowNanos;
     }
 
-    /** @param isAdmitted whether the committed state knows this process, and not only an earlier one of its node */
+    /** Takes whether the committed state knows this process, and not only an earlier one of its node */
     public void onElected(boolean isAdmitted) {
         isFirstSinceStart = !isAdmitted;
         inherited = false;
