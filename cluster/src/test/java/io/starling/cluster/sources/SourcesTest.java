@@ -209,6 +209,7 @@ class SourcesTest {
         world.runFor(millis(10_000));
 
         assertThat(say(word().setRecall(true)).getBookmarksMap()).isEqualTo(Map.of(0, "5", 1, "7"));
+        world.runFor(millis(500)); // Until then, any write may be missing that failed as the power went.
         assertThat(isStale()).isFalse();
     }
 
