@@ -1,6 +1,6 @@
 package io.starling.server.api.guard;
 
-import io.starling.cluster.sources.WatermarkTimes;
+import io.starling.cluster.env.Freshness;
 import java.util.concurrent.TimeUnit;
 
 /** Judges by time what waits for a reader. The gateway would queue a megabyte before it took one for slow. */
@@ -14,7 +14,7 @@ public final class Standstill {
 
     /** Whether a frame that the gateway made at that time can no longer be called fresh. */
     public static boolean isLate(long madeNanos, long nowNanos) {
-        return nowNanos - madeNanos >= WatermarkTimes.STALE_NANOS;
+        return nowNanos - madeNanos >= Freshness.PROMISED_NANOS;
     }
 
     /** What to tell the gateway of a stream that has waited for its reader since then, as a {@link Budget.Holder} says. */
