@@ -78,22 +78,22 @@ class ResendTest {
     @Test
     @ExpectedToFail(value = "it asks them in a burst once in about 40 stalls", withExceptions = AssertionError.class)
     void aCopyThatKeepsGettingItsBatchesLateSoonStopsAskingItsPeersForThem() {
-        assertFewPullsInEach(10);
+        assertFewPullsInEach(10, 600); // So many that no timing gets through without a burst.
     }
 
     @Test
     void inTheLongRunItAsksThemForFew() {
-        assertFewPullsInEach(60);
+        assertFewPullsInEach(60, 60);
     }
 
-    /** After twenty stalls, the bound holds for each span of so many among sixty more. */
-    private void assertFewPullsInEach(int span) {
+    /** After twenty stalls, the bound holds for each span of so many among those that follow. */
+    private void assertFewPullsInEach(int span, int all) {
         String victim = cluster.awaitHealth().getLeader().equals("d") ? "c" : "d";
         cluster.objects = 100_000;
         cluster.writesPerRequest = 200;
         stall(victim, 20);
 
-        for (int stalls = 0; stalls < 60; stalls += span) {
+        for (int stalls = 0; stalls < all; stalls += span) {
             pulled = 0;
             delivered.clear();
             stall(victim, span);

@@ -17,8 +17,15 @@ class DrillTest {
     /** A node that was cut off tells of the writes that failed there, and then finds their retries in the ledger. */
     static final int CHECK_MILLIS = 150;
 
+    /** A test of an open bug ends at the first seed that shows it, and has so many that it needs no lucky timing. */
+    private static final int SEEDS_OF_A_BUG = 24;
+
     private static Drill fiveNodes() {
-        return new Drill(1, new Layout(5), STANDS_FOR);
+        return fiveNodes(1);
+    }
+
+    private static Drill fiveNodes(int seed) {
+        return new Drill(seed, new Layout(5), STANDS_FOR);
     }
 
     @ParameterizedTest
@@ -32,15 +39,15 @@ class DrillTest {
             value = "Machines of four cores start a lost leader's queries too late (journal 590)",
             withExceptions = AssertionError.class)
     void aLostLeaderMakesNothingStale() {
-        for (int seed = 1; seed <= 4; seed++) {
-            assertCost(new Drill(seed, new Layout(5), STANDS_FOR), "lose:leader", 0, 500);
+        for (int seed = 1; seed <= SEEDS_OF_A_BUG; seed++) {
+            assertCost(fiveNodes(seed), "lose:leader", 0, 500);
         }
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void aLostLeaderCostsLittle(int seed) {
-        assertCost(new Drill(seed, new Layout(5), STANDS_FOR), "lose:leader", 1000, 1500, 600);
+        assertCost(fiveNodes(seed), "lose:leader", 1000, 1500, 600);
     }
 
     /** These are the machines that the sizing guide advises, and each client has enough queries for a stream to every gateway. */
@@ -55,7 +62,7 @@ class DrillTest {
             value = "a node that was cut off makes results stale until it has checked its failed writes",
             withExceptions = AssertionError.class)
     void aLostLeaderAndItsReturnMakeNothingStaleOnEightCores() {
-        for (int seed = 1; seed <= 4; seed++) {
+        for (int seed = 1; seed <= SEEDS_OF_A_BUG; seed++) {
             assertCost(onEightCores(seed), "lose:leader", 0, 500);
         }
     }
@@ -91,14 +98,20 @@ class DrillTest {
             value = "a node that was cut off makes results stale until it has checked its failed writes",
             withExceptions = AssertionError.class)
     void aNodeThatReturnsMakesNothingStale() {
-        List.of("lose:gateway", "lose:leader").forEach(this::aNodeThatReturnsWithoutFailedWritesMakesNothingStale);
+        for (int seed = 1; seed <= SEEDS_OF_A_BUG; seed++) {
+            assertNothingStaleAtTheReturn(fiveNodes(seed), "lose:gateway");
+            assertNothingStaleAtTheReturn(fiveNodes(seed), "lose:leader");
+        }
     }
 
     @ParameterizedTest
     @CsvSource({"crash:gateway", "crash:leader"})
     void aNodeThatReturnsWithoutFailedWritesMakesNothingStale(String mishap) {
-        Drill.Span homecoming =
-                fiveNodes().suffer(Mishap.parse(mishap), FAULT_SECONDS).get(1);
+        assertNothingStaleAtTheReturn(fiveNodes(), mishap);
+    }
+
+    private static void assertNothingStaleAtTheReturn(Drill drill, String mishap) {
+        Drill.Span homecoming = drill.suffer(Mishap.parse(mishap), FAULT_SECONDS).get(1);
 
         assertThat(homecoming.citySeconds()).isZero();
     }

@@ -22,8 +22,8 @@ class SealTest {
     private static final Write WAITING =
             Write.newBuilder().setId("waiting").setSeq(1).setLon(13).setLat(52).build();
 
-    /** A tick between the seal and the next log refuses the write in any case, so the return comes at several phases. */
-    private static final List<Integer> ABSENCES_MS = List.of(600, 603, 607, 612);
+    /** A tick between the seal and the next log refuses the write in any case, so the return comes at many phases. */
+    private static final List<Integer> ABSENCES_MS = List.of(600, 603, 607, 612, 618, 625, 633, 642, 652, 663);
 
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;

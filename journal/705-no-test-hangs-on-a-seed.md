@@ -1,0 +1,19 @@
+# No test hangs on one seed's timing
+
+## The problem
+
+Three tests expected a seed of the simulation to fail. A review changed `Agent.TICK_NANOS` from 240 to 241 ms, and two of them passed.
+That fails the build for a harmless change, and hides the bugs: one was a broken promise of freshness. Any change of a timer or a message shifts every later random draw.
+
+## The rule
+
+| A test of | Is |
+|---|---|
+| A bug that a seed has found | A script of its order of events, which asserts the claim itself and not a short-lived symptom: see [late-12](bugs/bug-late-12-two-partitions-in-a-row.md) and [hang-35](bugs/bug-hang-35-not-whole-after-growth.md) |
+| An open bug that shows only by chance | A search through so many seeds or tries that some must show it. It ends at the first, so it costs no more than one. |
+| A planted bug | The same search, or a script at many phases |
+| A limit that can never be fixed | An assertion of the documented behaviour, and of its remedy |
+
+A test that is expected to fail passes whichever of its assertions fails, so it guards nothing. That is why the limits are no longer written that way.
+
+`ResendTest` was the weakest of the others. Its burst comes once in about 40 stalls, and it tried 60, so about one timing in five would have passed it. It now tries 600.
