@@ -3,6 +3,7 @@ package io.starling.cluster.manager;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
@@ -12,7 +13,6 @@ import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters that grow from one node or one machine, while the new copies are still empty. */
 class GrowingTest {
@@ -154,10 +154,7 @@ class GrowingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-2: a first node that is lost before its data has a second copy takes that data with it",
-            withExceptions = AssertionError.class)
-    void theFirstNodeMayBeLostWhileItsDataIsCopied() {
+    void ifTheFirstNodesDiskIsLostBeforeItsDataIsCopiedTheOthersRefuse() {
         TestCluster cluster = growingFromOneNode();
 
         cluster.world.node(name(0)).wipe();
@@ -165,7 +162,8 @@ class GrowingTest {
         cluster.start(0);
         cluster.world.runFor(millis(15_000));
 
-        assertThat(cluster.seqsNear(10)).hasSize(500);
+        assertThat(cluster.place(10, 10)).doesNotContain(Outcome.APPLIED);
+        assertThatThrownBy(() -> cluster.seqsNear(10)).hasMessageContaining("No member has the committed data");
     }
 
     private static TestCluster growingFromOneNode() {
