@@ -111,7 +111,8 @@ class DrillTest {
     }
 
     private static void assertNothingStaleAtTheReturn(Drill drill, String mishap) {
-        Drill.Span homecoming = drill.suffer(Mishap.parse(mishap), FAULT_SECONDS).get(1);
+        Drill.Span homecoming =
+                drill.suffer(Mishap.parse(mishap), FAULT_SECONDS).get(1);
 
         assertThat(homecoming.citySeconds()).isZero();
     }

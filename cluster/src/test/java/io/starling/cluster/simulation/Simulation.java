@@ -183,9 +183,7 @@ final class Simulation {
     /** Returns the number of writes. */
     private int play() {
         note(cluster.names().size() + " nodes");
-        if (cluster.releases.installed >= Level.SIX) {
-            countTries();
-        }
+        countTries();
         startClients();
         if (random.nextInt(8) == 0) {
             world.runFor(random.nextLong(millis(440), millis(520))); // The founding.
@@ -241,10 +239,9 @@ final class Simulation {
                 this::mendAndAsk,
                 () -> cluster.status().getLevel() == Level.ofThisRelease(),
                 () -> "no upgrade, since " + cluster.status().getUpgradeObstacle());
-        countTries();
     }
 
-    /** From now on, freshness is judged from the first try of each write. */
+    /** Freshness is judged from the first try of each write. */
     private void countTries() {
         var earshot = new Earshot(cluster);
         history.knowledgeAt = earshot::knowledgeAt;

@@ -1,7 +1,6 @@
 package io.starling.cluster.simulation;
 
 import io.starling.api.v1.Write;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Step;
@@ -62,10 +61,8 @@ final class StepTimes {
             long expiry = snapshot + Math.round(write.getTtlSeconds() * SECOND);
             write.setTtlSeconds((prolonged(snapshot, expiry) - snapshot) / 1e6);
         }
-        // A holder's mark needs presence as if it had a condition. In a run that began below level 6, it may not have
-        // yet.
-        if (!write.getMark().getHolder().isEmpty()
-                && (!event.applied() || bySnapshot.firstEntry().getValue().getLevel() >= Level.SIX)) {
+        // A holder's mark needs presence as if it had a condition.
+        if (!write.getMark().getHolder().isEmpty()) {
             write.getMarkBuilder().getConditionBuilder();
         }
         return new Timeline.Event(write.build(), snapshot, event.applied());
