@@ -28,9 +28,7 @@ public final class NetChange {
     public enum Leavers {
         /** They keep any ids, for a later fold. */
         NAMED,
-        NAMELESS,
-        /** None is replaced, and a key that comes back is taken for the same object, as a gateway of 0.6.0 needs. */
-        BY_KEY
+        NAMELESS
     }
 
     /** What became of one key. */
@@ -112,7 +110,7 @@ public final class NetChange {
         }
         for (int i = 0; i < count; i++) {
             Fate fate = fates.get(i);
-            fate.replaced = leavers != Leavers.BY_KEY && fate.mayBeAnother(bytes);
+            fate.replaced = fate.mayBeAnother(bytes);
             if (fate.replaced) {
                 fate.writeLeft(bytes, leavers, change);
             }

@@ -3,7 +3,6 @@ package io.starling.cluster.ledger;
 import io.starling.api.v1.Fence;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.events.EventCopy;
 import io.starling.cluster.ledger.events.EventRepair;
@@ -123,7 +122,8 @@ final class FenceService {
         members.tick();
         catalogRepair.tick();
         store.prune();
-        if (env.level().current() >= Level.SIX && store.catalog.spaces.lastNumber() > 0) {
+        // Until its cluster migrates, the node may go back to a release that cannot read thinned events.
+        if (!env.level().isAwaited() && store.catalog.spaces.lastNumber() > 0) {
             store.events.shareRoom(space -> store.catalog.spaces.isDeletedBy(space, store.catalog.step()));
         }
         store.events.trim(backlog.head().getSnapshot(), TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos));

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.table.FixClocks;
 import io.starling.cluster.wire.Step;
 import io.starling.model.ClockGap;
@@ -13,9 +12,8 @@ final class FixVotes {
     private long looks;
     private double sum;
 
-    /** Below level 6, a record does not tell whether its fix time was shifted. */
     void tick(ShardCopies copies, Step head) {
-        if (head.getLevel() < Level.SIX || Math.abs(head.getClockGapMicros()) <= ClockGap.AGREEING_MICROS) {
+        if (Math.abs(head.getClockGapMicros()) <= ClockGap.AGREEING_MICROS) {
             sum = 0;
             return;
         }

@@ -16,7 +16,7 @@ final class SpaceWatch {
 
     void onLedger(LedgerReport report) {
         for (CopyReport copy : report.getCopiesList()) {
-            if (report.hasOnlyDefault() && copy.getStep() >= step) {
+            if (copy.getStep() >= step) {
                 step = copy.getStep();
                 onlyDefault = Optional.of(report.getOnlyDefault());
             }

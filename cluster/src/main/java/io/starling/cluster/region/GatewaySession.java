@@ -256,7 +256,6 @@ final class GatewaySession implements FrameSender.Parts {
         }
         part.id = install.part;
         part.moves = install.moves || install.nearest;
-        part.takesReplaced = install.takesReplaced;
         census.add(part.id);
         if (!room.fits(install.chargedBytes - part.bytes)) {
             end(part.id);

@@ -24,8 +24,6 @@ final class HostedPart {
 
     /** Whether its changes name the members that stay. */
     boolean moves;
-    /** As {@link Install#takesReplaced}. */
-    boolean takesReplaced;
     /** That install has not started yet. */
     boolean waiting;
 

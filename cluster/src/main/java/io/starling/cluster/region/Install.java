@@ -26,6 +26,8 @@ public final class Install {
     private static final long LEAN = ONCE << 5;
     private static final long TAGS = ONCE << 6;
     private static final long NAMES_LEAVERS = ONCE << 7;
+
+    /** Always set. Without it, a host of release 0.7.0 would take a key that comes back for the same object. */
     private static final long TAKES_REPLACED = ONCE << 8;
 
     /** As {@link PartIds} lays it out. */
@@ -47,9 +49,6 @@ public final class Install {
 
     /** Its members leave with their ids, so that the gateway knows them again in another part. A host may ignore this. */
     public boolean namesLeavers;
-
-    /** Its gateway knows what a replaced member is, which one of 0.6.0 does not. */
-    public boolean takesReplaced;
 
     /** In place of its query, it follows which tags the region has. */
     public boolean tags;
@@ -87,7 +86,7 @@ public final class Install {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());
         byte[] bytes = to.array();
         long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0) | (lean ? LEAN : 0);
-        flags |= (namesLeavers ? NAMES_LEAVERS : 0) | (takesReplaced ? TAKES_REPLACED : 0);
+        flags |= (namesLeavers ? NAMES_LEAVERS : 0) | TAKES_REPLACED;
         LONGS.set(bytes, at, part | flags | (nearest ? NEAREST : 0) | (sameQuery ? SAME_QUERY : 0) | (tags ? TAGS : 0));
         LONGS.set(bytes, at + 8, region);
         INTS.set(bytes, at + 16, lonE7);
@@ -109,7 +108,6 @@ public final class Install {
         urgent = (flags & URGENT) != 0;
         lean = (flags & LEAN) != 0;
         namesLeavers = (flags & NAMES_LEAVERS) != 0;
-        takesReplaced = (flags & TAKES_REPLACED) != 0;
         tags = (flags & TAGS) != 0;
         nearest = (flags & NEAREST) != 0;
         sameQuery = (flags & SAME_QUERY) != 0;

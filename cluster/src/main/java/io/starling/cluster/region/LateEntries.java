@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * anchor of the highest rank that has passed while it gathered, which any other host that is no later reports too.
  */
 final class LateEntries {
-    /** A gateway of 0.6.0 goes by keys alone, and counts on no longer span than this. */
-    private static final long LONGEST_SPAN_MICROS = 30_000_000;
-
     /** All that one part has to say of a span. */
     private static final class Owed extends OwedChange {
         @Nullable
@@ -35,18 +32,16 @@ final class LateEntries {
         Map<Kind, Double> notes;
 
         Owed(HostedPart part) {
-            super(part.moves, part.takesReplaced ? NetChange.Leavers.NAMED : NetChange.Leavers.BY_KEY);
+            super(part.moves, NetChange.Leavers.NAMED);
         }
     }
 
     /** Some snapshots in a row, of which the gateway will hear only the last. */
     private static final class Span {
         final Long2ObjectLinkedOpenHashMap<Owed> parts = new Long2ObjectLinkedOpenHashMap<>();
-        final long from;
         long through;
 
         Span(long snapshot) {
-            from = snapshot;
             through = snapshot;
         }
     }
@@ -81,7 +76,7 @@ final class LateEntries {
     /** Even without entries, the gateway is then owed this snapshot or a later one. */
     void add(long snapshot, ByteString entries) {
         if (newest != null && snapshot > newest.through) {
-            goOn(newest, snapshot);
+            goOn(newest);
         }
         newest = newest == null ? new Span(snapshot) : newest;
         newest.through = snapshot;
@@ -117,11 +112,9 @@ final class LateEntries {
         return span.parts.isEmpty() && sealed.remove(span);
     }
 
-    private void goOn(Span span, long snapshot) {
+    private void goOn(Span span) {
         Span before = toAnchor;
-        if (snapshot - (before == null ? span : before).from > LONGEST_SPAN_MICROS) {
-            seal();
-        } else if (Snapshots.anchorRank(span.through) > (before == null ? -1 : Snapshots.anchorRank(before.through))) {
+        if (Snapshots.anchorRank(span.through) > (before == null ? -1 : Snapshots.anchorRank(before.through))) {
             toAnchor = before == null ? span : join(before, span);
             newest = null;
         }

@@ -104,9 +104,8 @@ final class Successions {
                 .filter(told -> told.getSnapshot() > survey.state.snapshot())
                 .max(Comparator.comparingLong(RegisteredSources::getSnapshot))
                 .ifPresent(registry::registerOnly);
-        int lastSpace = survey.cataloguer()
-                .map(node -> node.ledger().hasLastSpace() ? node.ledger().getLastSpace() : SpacePrefix.LAST_NUMBER)
-                .orElse(SpacePrefix.DEFAULT);
+        int lastSpace =
+                survey.cataloguer().map(node -> node.ledger().getLastSpace()).orElse(SpacePrefix.DEFAULT);
         return registry.whole().stream()
                 .filter(source -> SpacePrefix.spaceOf(source.getName()) <= lastSpace)
                 .toList();

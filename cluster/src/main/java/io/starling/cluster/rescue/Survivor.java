@@ -20,12 +20,8 @@ record Survivor(NodeRemains agent, LogRemains log, LedgerRemains ledger) {
                 .findAny();
     }
 
-    /** A copy that does not say which events it has may lack any. */
     Optional<EventRemains> events(int shard) {
-        return copy(shard)
-                .map(copy -> ledger.getEventsOrDefault(
-                        shard,
-                        EventRemains.newBuilder().setLast(copy.getSnapshot()).build()));
+        return Optional.ofNullable(ledger.getEventsMap().get(shard));
     }
 
     boolean hasCopies() {

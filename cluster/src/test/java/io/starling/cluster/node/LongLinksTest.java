@@ -7,7 +7,6 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ class LongLinksTest {
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;
     private List<String> all = List.of();
-    private int level = Level.ofThisRelease();
     private long seq;
 
     @ParameterizedTest
@@ -33,16 +31,6 @@ class LongLinksTest {
         start(size, tripMillis);
 
         assertServing(all);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "hang-30: below level 6, no lease holds across long round trips",
-            withExceptions = AssertionError.class)
-    void soDoesEachBeforeTheUpgrade() {
-        level = Level.SIX - 1;
-
-        everyNodeServesWithoutABreak(3, 260);
     }
 
     @Test
@@ -161,7 +149,7 @@ class LongLinksTest {
                 .toList();
         List<String> seeds = all.stream().filter(SEEDS::contains).toList();
         lengthen(tripMillis);
-        all.forEach(name -> nodes.start(name, seeds, 1, new Level("", level, level, next -> {})));
+        all.forEach(name -> nodes.start(name, seeds));
         world.runFor(millis(20_000));
     }
 

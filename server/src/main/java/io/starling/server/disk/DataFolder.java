@@ -69,8 +69,8 @@ public final class DataFolder implements AutoCloseable {
             if (top.list().contains(IDENTITY_FILE)) {
                 opened.format = checkIdentity(folder, cluster, node);
             } else {
-                opened.raiseTo(
-                        Level.FIVE); // Any later level is for its cluster to say, which may run an earlier release.
+                // Any later level is for its cluster to say, which may run an earlier release.
+                opened.raiseTo(Level.FIVE);
             }
             var unused = opened.rereading.scheduleWithFixedDelay(
                     opened::mend, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);

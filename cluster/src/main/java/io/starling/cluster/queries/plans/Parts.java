@@ -119,7 +119,6 @@ final class Parts {
         install.lean = plan.audience.takesLeanMoves();
         plan.namesLeavers = plan.parts > 1 && !search.isNearest() && !search.counts;
         install.namesLeavers = plan.namesLeavers;
-        install.takesReplaced = true;
         install.urgent = plan.urgent;
         install.once = plan.once && plan.parts == 1 && plan.scout == null;
         install.chargedBytes = search.partBytes + area.size();
