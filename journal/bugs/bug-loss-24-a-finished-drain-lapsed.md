@@ -12,9 +12,9 @@ A node that is silent throughout never hears of its drain, so the cluster also r
 
 At first it remembered only their processes, so a retired node that restarted took work again. Now the name counts, unless the node has started with an empty folder.
 
-**Cost.** A drain takes one more poll. It needs `starling upgrade`. To bring a retired node back with its folder takes `--undo`, and so does a drained one whose clean stop the cluster never heard of.
+**Cost.** A drain takes one more poll. To bring a retired node back with its folder takes `--undo`, and so does a drained one whose clean stop the cluster never heard of.
 
-**What is left.** Before `starling upgrade`, nothing remembers the drain, since 0.6.0 may lead.
+**At level 5** nothing remembered the drain, since 0.6.0 could lead. That ended with [the level](../700-migrating-from-level-5.md): `MigrationTest.theClusterHasTheNewestLevelBeforeAnyNodeGetsWork`.
 
 **Tests.** Three cases of `LastingDrainTest` failed before the first fix, and `aDrainThatItNeverHeardOfOutlastsAPowerLoss` before the second.
 On real processes, three of six nodes were killed, retired and started again. They took work before the second fix, and stayed drained after it.

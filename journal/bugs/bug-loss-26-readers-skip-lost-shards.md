@@ -21,7 +21,10 @@ If no ledger folder survives, the fences and forwarders are gone too, and channe
 
 **Cost.** After most recoveries, each forwarder stops once and needs `--from`, and readers without a cursor get the 410 until that time has expired.
 
-**Left open.** The mark was tried at level 5 too, and undone: a gateway of 0.6.0 took the gap for expiry, and silently skipped the intact events before it. Nor is there a mark if the survivors never knew a fence.
+**Below level 6.** The mark was tried at level 5 too, and undone: a gateway of 0.6.0 took the gap for expiry, and silently skipped the intact events before it.
+Now such survivors found their cluster [at the newest level](../700-migrating-from-level-5.md), so they set it: `MigrationTest.recoverFoundsAtTheNewestLevelAndTellsReadersOfLostWrites`.
+
+There is no mark if the survivors never knew a fence. Every channel then begins anew, and old cursors get their 410 for the cluster's id.
 
 **Test.** `RecoverTest.aReaderHearsOfTheEventsOfLostWrites`. The other tests that read after such a recovery now demand the 410 first.
 

@@ -13,9 +13,11 @@ A table keeps them in memory only while no catalog covers it, or a leap awaits j
 
 **Cost.** An image takes a name, a channel and one look-up for each visited fence.
 
-**What no fix can do.** An image from below level 6 may be by 0.6.0, and then has only the fences' numbers. Copies of one step must make the same events, so none of that level may use more.
+**Survivors that never migrated.** An image from below level 6 has only the fences' numbers, so its leaves cannot be made. Their readers get a 410 instead, in every channel.
+A survivor says which of its copies have such visits, and the plan then never says `nothing` of those shards. That sets [the mark](bug-loss-26-readers-skip-lost-shards.md).
+Deciding it as each survivor rewrites its folder would have been shorter, but a survivor on 0.7.0 would have decided otherwise, and the plan would not have shown it.
 
-**Tests.** `BoundedStepsTest.aRecoveredTableTellsOfTheChannelsAndDeletionsThatItHasSkipped` and `aRecoveredTableEndsItsVisitsThoughTheCatalogHasForgottenTheirChannels` failed without the fix. The twin of the latter for an image of level 5 is expected to fail.
+**Tests.** `BoundedStepsTest.aRecoveredTableTellsOfTheChannelsAndDeletionsThatItHasSkipped` and `aRecoveredTableEndsItsVisitsThoughTheCatalogHasForgottenTheirChannels` failed without the fix. So did `MigrationTest.survivorsThatNeverMigratedTellReadersToo` without its own.
 
 ## A recovery in the sweep of a deleted space
 
