@@ -16,7 +16,7 @@ By calculation, tighter sums in the cut alone would have reached 180 ms. A longe
 At 350 ms three did. In the fourth, one node was that far from two near ones, and refused as a slow gateway should.
 
 **Cost.** Results at such distances are stale, and are marked so. An outage must last three round trips longer before it prolongs claims, and a gateway that reaches most nodes but no leader waits five round trips longer before it refuses.
-The first fix needs `starling upgrade`. A gateway pings 25 members at most, so from 50 nodes on it has no proof of its own, and the old limit stays.
+A gateway pings 25 members at most, so from 50 nodes on it has no proof of its own, and the old limit stays.
 
 **Tests.** `ThreeVotersTest.theyTakeWritesAcrossLongRoundTrips` was expected to fail. In `LongLinksTest`, three cases failed without the second fix, and six without the third.
 It also shows the limit: 49 nodes serve at 260 ms, and 50 are expected to fail.

@@ -11,4 +11,4 @@ To delete without proof could lose the only copy of old events, and to keep the 
 
 **Cost.** The keepers read that shard's events once. If both have trimmed more for size than this node, the copy waits until this node has trimmed as far.
 
-**Test.** `WrongCopyInAnUpgradeTest.thenItIsReplaced` failed before.
+**Test.** `WrongCopyInAnUpgradeTest.thenItIsReplaced` failed before. The fix and its test went with [level 5](../700-migrating-from-level-5.md).

@@ -57,7 +57,7 @@ final class OpenLedger {
     private final FileChecks fileChecks;
     private final ImageServer imageServer;
     private final ImageFetcher imageFetcher;
-    private final Upgrade upgrade;
+    private final Format1Copies format1;
     private final Salvage salvage;
     private final Handovers handovers;
     private final Reads reads;
@@ -110,7 +110,7 @@ final class OpenLedger {
         fileChecks = new FileChecks(env, lane, fenceStore, checkpoints, log);
         imageServer = new ImageServer(env, copies, checks);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
-        upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
+        format1 = new Format1Copies(lane, recovery.format1, copies, imageFetcher);
         salvage = new Salvage(env, lane, copies, backlog, checkpoints, fences);
         handovers = new Handovers(env, copies, fences, this::delete);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
@@ -195,7 +195,7 @@ final class OpenLedger {
         detours.onView(view);
         laggards.onView(view);
         fences.spaces.onView(view);
-        upgrade.onView(view);
+        format1.onView(view);
         report();
     }
 

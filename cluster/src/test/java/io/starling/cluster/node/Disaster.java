@@ -85,7 +85,7 @@ final class Disaster {
     }
 
     void start(String node) {
-        nodes.start(node, names.subList(0, 3), 1, levelOf.apply(node));
+        nodes.start(node, names.subList(0, Math.min(3, names.size())), 1, levelOf.apply(node));
     }
 
     ClusterStatus awaitWhole(String through, int size) {

@@ -180,6 +180,16 @@ class MigrationTest {
         assertThat(cluster.look(A).getRefusal()).startsWith(B + " runs release r6");
     }
 
+    /** Only the committed state says where such copies end. Nodes that no poll reaches stay in it. */
+    @Test
+    void recoverRefusesFoldersOfFormatOneAndAdvisesTheBackup() {
+        var old = new Disaster(nodes, new OldFolders(world, Path.of("../cli/src/test/formats/0.3.0/data.zip")));
+        world.network().tap((from, to, message) -> message.getMember().hasPoll() ? null : message);
+        old.names.forEach(old::start);
+
+        assertThat(old.look(old.names.get(0)).getRefusal()).endsWith("Restore a backup.");
+    }
+
     private void runReleaseBefore() {
         cluster.names.forEach(node -> start(node, Level.SIX));
         assertThat(cluster.awaitWhole(A, 3).getLevel()).isEqualTo(Level.FIVE);

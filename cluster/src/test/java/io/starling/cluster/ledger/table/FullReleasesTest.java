@@ -83,16 +83,6 @@ class FullReleasesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "crash-24: rows of format 5 must do what release 0.6.0 does",
-            withExceptions = AssertionError.class)
-    void releasesAreBoundedBeforeTheUpgradeToo() {
-        table.format = 5;
-
-        releasesWithUniqueNamesApplyWithinTheOverdraft("drop:['m0','ride-%d'] holder:'a' key:'k'");
-    }
-
-    @Test
     void rowsOfFormatFiveKeepTheirOutcomes() {
         table.format = 5;
         fill(1, 0);

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * Turns the copies that a release up to 0.3.0 left into checkpoints. A copy that lacks some of what was committed is
  * stranded like any other. The old files stay until two copies of each shard have gone on without them.
  */
-final class Upgrade {
+final class Format1Copies {
     private final Env.Lane lane;
     private final Format1Files files;
     private final ShardCopies copies;
@@ -19,7 +19,7 @@ final class Upgrade {
 
     private boolean deleted;
 
-    Upgrade(Env.Lane lane, Format1Files files, ShardCopies copies, ImageFetcher installer) {
+    Format1Copies(Env.Lane lane, Format1Files files, ShardCopies copies, ImageFetcher installer) {
         this.lane = lane;
         this.files = files;
         this.copies = copies;
@@ -31,7 +31,7 @@ final class Upgrade {
             convert(view.getFormat1());
         } else if (files.exist() && !deleted) {
             deleted = true;
-            LoggerFactory.getLogger(Upgrade.class).info("The cluster has left format 1, so its files are deleted.");
+            LoggerFactory.getLogger(Format1Copies.class).info("The cluster has left format 1, so its files are deleted.");
             lane.submit(files::delete, () -> {});
         }
     }
