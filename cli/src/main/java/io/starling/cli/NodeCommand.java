@@ -55,10 +55,6 @@ final class NodeCommand implements Callable<Integer> {
                     + " Default: STARLING_CLUSTER_ID.")
     String clusterId = "";
 
-    /** A node must still start with the command line that an earlier release asked for. */
-    @Option(names = "--found", hidden = true)
-    boolean found;
-
     @Option(
             names = "--event-hours",
             paramLabel = "HOURS",
@@ -159,10 +155,6 @@ final class NodeCommand implements Callable<Integer> {
         NodeConfig config = config();
         if (logFile != null) {
             Logs.toFile(logFile);
-        }
-        if (found) {
-            LoggerFactory.getLogger(NodeCommand.class)
-                    .warn("--found has no effect. `starling init` makes a new cluster.");
         }
         var node = new AtomicReference<@Nullable NodeProcess>();
         var hook = new Thread(() -> stop(node.get()), "shutdown");

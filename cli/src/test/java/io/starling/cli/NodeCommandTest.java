@@ -58,11 +58,6 @@ class NodeCommandTest {
     }
 
     @Test
-    void theFlagThatOnceFoundedIsAcceptedAndChangesNothing() throws UnknownHostException {
-        assertThat(config("--found")).isEqualTo(config(""));
-    }
-
-    @Test
     void takesAClustersId() throws UnknownHostException {
         assertThat(config("").settings().clusterId()).isZero();
         assertThat(config("--cluster-id F00000000000000b").settings().clusterId())

@@ -102,7 +102,7 @@ public final class FenceGateway implements FencePort {
     @Override
     public void save(Forwarder forwarder, Consumer<FenceResult> reply) {
         FenceRules.check(forwarder);
-        long seen = takesSeen() ? forwarder.getSeen() : 0;
+        long seen = forwarder.getSeen();
         if (seen != 0
                 && seen
                         < reads.timeline
@@ -122,7 +122,7 @@ public final class FenceGateway implements FencePort {
                         throw new BadInput(why);
                     });
             position = cursor.position();
-            excusedThrough = reads.env.level().current() >= Level.SIX ? cursor.excusedThrough() : 0;
+            excusedThrough = cursor.excusedThrough();
         }
         var stored = ForwarderCursor.newBuilder()
                 .setName(own(forwarder.getName()))
@@ -147,16 +147,12 @@ public final class FenceGateway implements FencePort {
                 CatalogAsk.newBuilder().setForwarders(true),
                 reply,
                 result -> ForwarderList.newBuilder()
-                        .setTakesSeen(takesSeen())
+                        .setTakesSeen(true)
                         .setSnapshot(result.getSnapshot())
                         .addAllForwarders(result.getForwardersList().stream()
                                 .map(this::shown)
                                 .toList())
                         .build());
-    }
-
-    private boolean takesSeen() {
-        return reads.env.level().current() >= Level.SIX;
     }
 
     private Forwarder shown(ForwarderCursor stored) {
@@ -186,9 +182,6 @@ public final class FenceGateway implements FencePort {
         }
         String name = own(FenceRules.name(op));
         if (op.hasRestore()) {
-            if (reads.env.level().current() < Level.SIX) {
-                throw new BadInput("restore needs level 6; run `starling upgrade`, and restore again");
-            }
             row.setRestore(op.getRestore());
         }
         if (op.hasPut()) {

@@ -31,7 +31,8 @@ final class Format1Copies {
             convert(view.getFormat1());
         } else if (files.exist() && !deleted) {
             deleted = true;
-            LoggerFactory.getLogger(Format1Copies.class).info("The cluster has left format 1, so its files are deleted.");
+            LoggerFactory.getLogger(Format1Copies.class)
+                    .info("The cluster has left format 1, so its files are deleted.");
             lane.submit(files::delete, () -> {});
         }
     }

@@ -117,7 +117,7 @@ final class Drains {
         }
         return configuration.hasLeft(member)
                 && roll.of(member)
-                        .flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level()))
+                        .flatMap(contact -> Membership.untoldDrain(member, contact))
                         .isEmpty()
                 && !news.getVotersList().contains(name)
                 && !news.getLaggingVotersList().contains(name)

@@ -9,7 +9,6 @@ import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
@@ -63,7 +62,7 @@ final class StatusReport {
                 .setClusterId(Long.toHexString(configuration.cluster()))
                 .setLeader(leader)
                 .setLevel(configuration.level())
-                .setVersion(configuration.level() >= Level.SIX ? configuration.version() : 0)
+                .setVersion(configuration.version())
                 .setUpgradeObstacle(planner.upgrades.obstacle().orElse(""))
                 .setUnsettled(planner.stops.repair().orElse(""))
                 .addAllSources(news.getSourcesList())

@@ -8,7 +8,6 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Membership;
@@ -213,7 +212,6 @@ final class Term {
     private boolean isStrayStop(String node, AdminCall call) {
         return call.getDrain().getBrief()
                 && call.getDrain().getNode().equals(node)
-                && call.hasIncarnation()
                 && !configuration.isMember(node, call.getIncarnation());
     }
 
@@ -405,21 +403,18 @@ final class Term {
                 .addAllVoters(news.getVotersList());
         spaces.onlyDefault().ifPresent(poll::setOnlyDefault);
         roll.of(node)
-                .filter(contact ->
-                        poll.getLevel() >= Level.SIX && contact.beat().getSources() != sources.hash())
+                .filter(contact -> contact.beat().getSources() != sources.hash())
                 .ifPresent(contact -> poll.setSources(sources.all()));
         roll.of(node).filter(contact -> lacksView(node, contact)).ifPresent(contact -> addView(poll, node, contact));
         NodeRecord member = configuration.member(node);
         if (member != null) {
             roll.of(node)
-                    .flatMap(contact -> Membership.untoldDrain(member, contact, configuration.level()))
+                    .flatMap(contact -> Membership.untoldDrain(member, contact))
                     .ifPresent(poll::setDrained);
         }
         if (member != null && Configuration.isGateway(member)) {
             addAges(poll);
-            if (poll.getLevel() >= Level.SIX) {
-                roll.distanceOf(node, distance).ifPresent(poll::setDistance);
-            }
+            roll.distanceOf(node, distance).ifPresent(poll::setDistance);
         }
         send(node, MemberMessage.newBuilder().setPoll(poll));
     }

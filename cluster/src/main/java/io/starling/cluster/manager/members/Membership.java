@@ -254,7 +254,7 @@ public final class Membership {
                         roll.silentNanos(name, nowNanos) / 1_000_000);
                 change.addRemoved(name);
                 if (staysDrained(member)) {
-                    remember(member, change);
+                    change.addRetired(member.getPeer());
                 }
                 if (member.getDrain() == NodeRecord.Drain.FULL) {
                     size--;
@@ -289,7 +289,7 @@ public final class Membership {
             change.setAbsences(AbsenceList.newBuilder().addAllAbsences(absences));
         }
         change.addAllDrainRequests(retirements.keySet());
-        retirements.values().forEach(request -> retiredBy(request).forEach(node -> remember(node, change)));
+        retirements.values().forEach(request -> retiredBy(request).forEach(node -> change.addRetired(node.getPeer())));
         retirements.clear();
         proposedDrains = Map.copyOf(drains);
         words.values().removeIf(version -> version <= configuration.version());
@@ -297,12 +297,6 @@ public final class Membership {
         drains.clear();
         leavers.clear();
         requestIds.clear();
-    }
-
-    private void remember(NodeRecord retired, Reconfiguration.Builder change) {
-        if (configuration.level() >= Level.SIX) {
-            change.addRetired(retired.getPeer());
-        }
     }
 
     /** Whether the node still reads its disk, or some copy that it had is not up to date yet, while the cluster serves without it. */
@@ -349,15 +343,14 @@ public final class Membership {
         if (before != null && !awaitsWord(before)) {
             return before.getDrainVersion();
         }
-        return configuration.level() >= Level.SIX ? configuration.version() + 1 : 0;
+        return configuration.version() + 1;
     }
 
     /** Whether an operator has drained the member, unless it knows that already or is stopping. */
-    public static Optional<Boolean> untoldDrain(NodeRecord member, Contact contact, int level) {
+    public static Optional<Boolean> untoldDrain(NodeRecord member, Contact contact) {
         return Optional.of(member.getDrain() == NodeRecord.Drain.FULL)
-                .filter(drained -> level >= Level.SIX
-                        && !member.getLeaving()
-                        && drained != contact.beat().getDrained());
+                .filter(drained ->
+                        !member.getLeaving() && drained != contact.beat().getDrained());
     }
 
     /** A node that was removed meanwhile may remember its drain by itself. One with an empty folder is a replacement. */
