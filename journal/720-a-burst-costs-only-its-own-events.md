@@ -22,4 +22,6 @@
 | Most bytes of events on disk | 36 MB | 89 MB |
 | The quiet space's slowest write | 0.74 s | 1.19 s |
 
+With 500 MB, the quiet space also kept 0 and 400. The burst had 35 and 25 million events, the files reached 527 and 494 MB, and the quiet space's median write took 0.16 and 0.22 s.
+
 **Cost.** A burst passes the limit by some tens of megabytes, or by more just after a start, while old files are being counted. One that saturates the disk slows every space, as any such writes do. `writesPerSecond` is the guard against that.

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.events;
 
-import com.google.common.collect.Iterables;
 import io.starling.cluster.ledger.events.ThinnedFile.Source;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -78,7 +77,7 @@ final class ThinningPlan {
         Source before = null;
         for (EventFile file : files) {
             var source = new Source(file, file.through, losers.getOrDefault(file, Set.of()));
-            List<Source> last = Iterables.getLast(groups, List.of());
+            List<Source> last = groups.isEmpty() ? List.of() : groups.get(groups.size() - 1);
             if (overlaps(last, file)) {
                 continue;
             } else if (source.losers().isEmpty()) {
@@ -101,13 +100,13 @@ final class ThinningPlan {
     private static boolean overlaps(List<Source> group, EventFile next) {
         return !group.isEmpty()
                 && group.get(0).file().shard == next.shard
-                && Iterables.getLast(group).end() > next.after;
+                && group.get(group.size() - 1).end() > next.after;
     }
 
     private boolean takes(List<Source> group, EventFile next) {
         return !group.isEmpty()
                 && group.get(0).file().shard == next.shard
-                && Iterables.getLast(group).end() == next.after
+                && group.get(group.size() - 1).end() == next.after
                 && !store.isFull(
                         group.stream().mapToLong(ThinningPlan::bytesLeftOf).sum(),
                         next.through - group.get(0).file().after);
