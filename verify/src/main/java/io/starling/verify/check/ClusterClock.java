@@ -24,6 +24,9 @@ final class ClusterClock {
     /** A gap closes by one part in so many of the time that passes. */
     private static final int SLEW_PARTS = 20;
 
+    /** A gateway that serves has its cluster's level within this time. */
+    private static final long LEARNING_MICROS = 2_000_000;
+
     private record Told(Downtime downtime, Event event) {}
 
     private final TreeMap<Long, Told> downtimes = new TreeMap<>();
@@ -32,9 +35,17 @@ final class ClusterClock {
 
     private OptionalLong lastBelowSix = OptionalLong.empty();
 
+    private boolean wasBelowSeven;
+    private long firstAtSevenMicros = Long.MAX_VALUE;
+
     void onStatus(Event event) {
         ClusterStatus status = event.reply(ClusterStatus.parser());
         gaps.put(status.getSnapshot(), status.getClockGapMicros());
+        if (status.getLevel() < 7) {
+            wasBelowSeven = true;
+        } else {
+            firstAtSevenMicros = Math.min(firstAtSevenMicros, event.got());
+        }
         if (status.getLevel() < 6) {
             lastBelowSix = OptionalLong.of(Math.max(lastBelowSix.orElse(0), status.getSnapshot()));
         }
@@ -51,6 +62,11 @@ final class ClusterClock {
         return lastBelowSix.isEmpty()
                 ? 0
                 : Objects.requireNonNullElse(gaps.higherKey(lastBelowSix.getAsLong()), Long.MAX_VALUE);
+    }
+
+    /** Whether a write that was sent then may have applied below level 7, in a cluster that has since reached it. */
+    boolean mayPrecedeSeven(long sentMicros) {
+        return wasBelowSeven && firstAtSevenMicros != Long.MAX_VALUE && sentMicros - LEARNING_MICROS < firstAtSevenMicros;
     }
 
     /** The last moment up to this one at which the cluster served. */

@@ -136,7 +136,8 @@ final class Life {
                 checkOutcome(
                         report,
                         attempt,
-                        acknowledged.lowerEntry(attempt.event().sent()).getValue());
+                        acknowledged.lowerEntry(attempt.event().sent()).getValue(),
+                        times);
             }
         }
     }
@@ -339,14 +340,15 @@ final class Life {
     }
 
     /** @param floor the highest version that was acknowledged before the attempt was sent */
-    private void checkOutcome(Operation report, Attempt attempt, Version floor) {
+    private void checkOutcome(Operation report, Attempt attempt, Version floor, Times times) {
         if (attempt.holds() && floor.isAbove(report.version)) {
             findings.add(
                     Violation.LOST_WRITE,
                     attempt.event(),
                     () -> report + " held, after " + floor + " was acknowledged");
         }
-        boolean wrong = attempt.outcome() == Outcome.INVALID || attempt.outcome() == Outcome.CONFLICT;
+        boolean wrong = attempt.outcome() == Outcome.CONFLICT
+                || (attempt.outcome() == Outcome.INVALID && !mayLackProof(report, attempt, times));
         if (attempt.outcome() == Outcome.SUPERSEDED) {
             Operation stored = reports.get(attempt.stored());
             wrong = stored == null
@@ -365,6 +367,21 @@ final class Life {
                     attempt.event(),
                     () -> report + " names " + attempt.stored() + "; " + floor + " was acknowledged before");
         }
+    }
+
+    /**
+     * A late write that sets or ends something is invalid if it cannot be proved the first with its seq. None here is overtaken by
+     * more reports than an object remembers, so that takes one from before the cluster noted them.
+     */
+    private boolean mayLackProof(Operation report, Attempt attempt, Times times) {
+        Write write = report.write;
+        return (write.getOp() == Write.Op.REMOVE || write.hasTags() || write.hasFields())
+                && report.appliedAt() == 0
+                && reports.values().stream()
+                        .anyMatch(newer -> newer.version.isAbove(report.version)
+                                && !newer.wasRefused()
+                                && newer.first.sent() < attempt.event().got()
+                                && times.clock.mayPrecedeSeven(newer.first.sent()));
     }
 
     private static boolean hadExpired(Write report, long snapshot) {

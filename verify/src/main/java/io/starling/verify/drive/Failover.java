@@ -137,6 +137,11 @@ final class Failover implements Route {
         client.status().thenAcceptAsync(this::onStatus, loop).thenRunAsync(then, loop);
     }
 
+    /** Whether the cluster has level 7, from which no late write passes under a used seq. */
+    boolean provesFirstWrites() {
+        return status.getLevel() >= 7;
+    }
+
     /** By the newest status. What waits at a load balancer has not reached the cluster. */
     boolean isNode(String address) {
         return status.getNodesList().stream().anyMatch(node -> node.getApi().equals(address));

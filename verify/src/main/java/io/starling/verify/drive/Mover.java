@@ -8,6 +8,7 @@ import io.starling.client.Writes;
 import io.starling.verify.drive.Inputs.Place;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,12 +27,13 @@ final class Mover {
     /** Well within the ten minutes for which a mark's key is kept. */
     private static final long REPEAT_WITHIN_MICROS = 300_000_000;
 
-    private record Settled(Write write, long sentMicros) {}
+    private record Settled(Write write, long sentMicros, boolean atLevelSeven) {}
 
     private final Loop loop;
     private final Inputs inputs;
     private final String id;
     private final Supplier<Route> routes;
+    private final BooleanSupplier provesFirstWrites;
     private final List<Settled> settled = new ArrayList<>();
     private Place place;
     private long epoch;
@@ -45,11 +47,12 @@ final class Mover {
     private String formerHolder = holder;
     private boolean stopped;
 
-    Mover(Loop loop, Inputs inputs, String id, Supplier<Route> routes) {
+    Mover(Loop loop, Inputs inputs, String id, Supplier<Route> routes, BooleanSupplier provesFirstWrites) {
         this.loop = loop;
         this.inputs = inputs;
         this.id = id;
         this.routes = routes;
+        this.provesFirstWrites = provesFirstWrites;
         this.place = inputs.place();
     }
 
@@ -104,7 +107,7 @@ final class Mover {
             report(List.of(update(true), update(true)));
         } else if (draw < 73) {
             needsTags = inputs.chance(0.8);
-            insist(Writes.remove(id, ++seq).setEpoch(epoch).build());
+            insist(Writes.remove(id, nextSeq()).setEpoch(epoch).build());
         } else if (draw < 81) {
             race();
         } else if (draw < 86) {
@@ -119,7 +122,7 @@ final class Mover {
     /** Holds back a removal or a report with tags until the next report has applied. */
     private void overtake() {
         Write first =
-                inputs.chance(0.3) ? Writes.remove(id, ++seq).setEpoch(epoch).build() : update(true);
+                inputs.chance(0.3) ? Writes.remove(id, nextSeq()).setEpoch(epoch).build() : update(true);
         send(List.of(update(inputs.chance(0.2))), true, outcome -> insist(first));
     }
 
@@ -192,7 +195,7 @@ final class Mover {
             seq = 0;
         }
         place = inputs.next(place);
-        var update = Writes.update(id, ++seq, place.lon(), place.lat()).setEpoch(epoch);
+        var update = Writes.update(id, nextSeq(), place.lon(), place.lat()).setEpoch(epoch);
         // A heading means nothing on a pole.
         if (inputs.chance(0.6) && Math.abs(place.lat()) < 90) {
             update.setSpeed(inputs.random.nextInt(inputs.chance(0.2) ? 100 : 15));
@@ -225,6 +228,12 @@ final class Mover {
         return update.build();
     }
 
+    /** Half of the objects skip seqs, as phones do that count by the clock. */
+    private long nextSeq() {
+        seq += id.hashCode() % 2 == 0 ? 1 : inputs.random.nextInt(1, 5000);
+        return seq;
+    }
+
     private void report(List<Write> updates) {
         // An answer tells when a report without a fix time applied. Of one that has it, only its outcome does.
         send(
@@ -244,8 +253,13 @@ final class Mover {
             start();
             return;
         }
-        Write write =
-                settled.get(inputs.chance(0.3) ? settled.size() - 1 : inputs.random.nextInt(settled.size())).write;
+        Settled chosen = settled.get(inputs.chance(0.3) ? settled.size() - 1 : inputs.random.nextInt(settled.size()));
+        Write write = chosen.write;
+        if (write.hasLat() && chosen.atLevelSeven && inputs.chance(0.5)) {
+            open++;
+            Write removal = Writes.remove(id, write.getSeq()).setEpoch(write.getEpoch()).build();
+            routes.get().write(List.of(removal), outcome -> open--);
+        }
         if (write.getEpoch() > 0 && inputs.chance(0.3)) {
             write = write.toBuilder()
                     .setEpoch(write.getEpoch() - 1)
@@ -270,7 +284,7 @@ final class Mover {
         long loyalMicros = round % ROUNDS_PER_LOYAL == 0 ? LOYAL_MICROS : 0;
         attempt(writes, first, sentMicros + loyalMicros, retry, false, outcome -> {
             if (isSettled(outcome)) {
-                settled.add(new Settled(writes.get(writes.size() - 1), sentMicros));
+                settled.add(new Settled(writes.get(writes.size() - 1), sentMicros, provesFirstWrites.getAsBoolean()));
                 if (settled.size() > REMEMBERED) {
                     settled.remove(0);
                 }

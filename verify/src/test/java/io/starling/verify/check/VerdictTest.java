@@ -181,6 +181,29 @@ class VerdictTest {
                                 .superseded(update("a", bad ? 2 : 0, 1).setTags(Writes.tags("busy")), 0, 3, 40)
                                 .query(nearest(1), 40, member("a", 3, 1, 30))),
                 new Case(
+                        "a late write is invalid, though it was overtaken at level 7",
+                        WRONG_OUTCOME,
+                        (s, bad) -> s.status(ClusterStatus.newBuilder().setLevel(6))
+                                .status(ClusterStatus.newBuilder().setLevel(7))
+                                .sleep(bad ? 2100 : 1900)
+                                .write(update("a", 3, 1).clearTags(), APPLIED, 30)
+                                .write(Writes.remove("a", 2), INVALID, 0)),
+                new Case(
+                        "a late write is invalid, though it would change nothing",
+                        WRONG_OUTCOME,
+                        (s, bad) -> s.status(ClusterStatus.newBuilder().setLevel(6))
+                                .write(update("a", 3, 1).clearTags(), APPLIED, 30)
+                                .status(ClusterStatus.newBuilder().setLevel(7))
+                                .write(bad ? update("a", 2, 1).clearTags() : Writes.remove("a", 2), INVALID, 0)),
+                new Case(
+                        "a removal under a used seq ends a claim",
+                        WRONG_CLAIM,
+                        (s, bad) -> s.write(claim("1/0"), APPLIED, 30)
+                                .write(update("a", 5, 1).clearTags(), APPLIED, 35)
+                                .write(update("a", 9, 1).clearTags(), APPLIED, 40)
+                                .superseded(Writes.remove("a", 5), 0, 9, 50)
+                                .write(claim("2/0"), bad ? APPLIED : CONFLICT, 60)),
+                new Case(
                         "a claim outlives an overtaken removal",
                         WRONG_CLAIM,
                         (s, bad) -> s.write(claim("1/0"), APPLIED, 30)
