@@ -17,6 +17,11 @@ final class Releases {
         installed = first;
     }
 
+    /** The highest level that any node has had. */
+    int reached() {
+        return folders.values().stream().reduce(first, Math::max);
+    }
+
     Level levelFor(String node) {
         return new Level("", installed, folders.getOrDefault(node, first), level -> folders.put(node, level));
     }

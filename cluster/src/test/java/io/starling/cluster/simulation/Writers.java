@@ -6,6 +6,8 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResults;
+import io.starling.client.Writes;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
@@ -29,10 +31,15 @@ import org.jspecify.annotations.Nullable;
  * Phones that report and services that mark. Each write is retried until it has an outcome, so the outcomes tell when
  * it applied. The exception is a plain report, which a phone's next one may overtake. A mark without a key may apply
  * at each attempt, so it gets only one. Some removals and reports with tags are held back until the next report has applied.
+ * Half of the phones skip seqs, and from level 7 on some removals use the seq of a report again.
  */
 final class Writers {
     private static final long TIMEOUT_NANOS = World.millis(700);
     private static final long KEY_MICROS = 10_000_000;
+
+    /** Once one node has a level, every batch that still commits has it too within this time. */
+    private static final long RISE_NANOS = World.millis(3000);
+
     private static final int MAX_OPEN_MARKS = 4;
     private static final int MAX_OPEN_REPORTS = 3;
 
@@ -44,6 +51,10 @@ final class Writers {
         boolean open = true;
         boolean queued = true;
         boolean reusesKey;
+        boolean reusesSeq;
+
+        /** It was overtaken below level 7, so nothing proves it the first with its seq. */
+        boolean mayLackProof;
 
         /** For each attempt that may have applied it, when it reached a gateway. */
         final List<Long> arrivals = new ArrayList<>();
@@ -100,6 +111,11 @@ final class Writers {
         /** Those that only the library has sent, in the order of the calls, which must be that of their snapshots. */
         final List<Errand> inOrder = new ArrayList<>();
 
+        long nextSeq(String id) {
+            seq += id.hashCode() % 2 == 0 ? 1 : 1000 + Math.floorMod(seq, 977);
+            return seq;
+        }
+
         /** Tags, fields, expiry and removals outlast a report or end it, so the oracle must learn when they applied. */
         boolean mayReport() {
             List<Write> open = reports.stream()
@@ -152,6 +168,7 @@ final class Writers {
 
     private final List<Errand> shelved = new ArrayList<>();
     private @Nullable String onlyNode;
+    private long levelSevenNanos;
     private int libraryCalls;
     private int open;
 
@@ -168,6 +185,9 @@ final class Writers {
 
     /** Sends a few new writes. Racing claims go through different gateways, and so do some pairs of reports. */
     void write() {
+        if (cluster.releases.reached() < Level.SEVEN) {
+            levelSevenNanos = world.nanos() + RISE_NANOS;
+        }
         for (int count = random.nextInt(1, 10); count > 0; count--) {
             String id = inputs.id();
             Phone phone = phones.get(id);
@@ -186,6 +206,7 @@ final class Writers {
                 Errand old = phone.reports.get(random.nextInt(phone.reports.size()));
                 if (old.snapshot != 0) {
                     queue.add(old);
+                    reuseSeq(old.write);
                 }
             } else {
                 report(phone, id);
@@ -208,15 +229,15 @@ final class Writers {
             phone.epoch++;
             phone.seq = -1;
         }
-        phone.reports.add(begin(inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot())));
+        phone.reports.add(begin(inputs.report(id, phone.epoch, phone.nextSeq(id), history.newestSnapshot())));
     }
 
     private void reportOutOfOrder(Phone phone, String id) {
         Write first;
         do {
-            first = inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot());
+            first = inputs.report(id, phone.epoch, phone.nextSeq(id), history.newestSnapshot());
         } while (first.getOp() == Write.Op.UPDATE && !first.hasTags() && !first.hasFields());
-        Errand second = begin(inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot()));
+        Errand second = begin(inputs.report(id, phone.epoch, phone.nextSeq(id), history.newestSnapshot()));
         second.overtakes = first;
         phone.reports.add(second);
     }
@@ -235,6 +256,16 @@ final class Writers {
             other.getMarkBuilder().addAdd("rare");
             phones.get(other.getId()).openMarks++;
             begin(other.build()).reusesKey = true;
+        }
+    }
+
+    /** The history never hears of this removal, so any effect of it shows in the answers. */
+    private void reuseSeq(Write applied) {
+        if (applied.getOp() == Write.Op.UPDATE && world.nanos() >= levelSevenNanos) {
+            begin(Writes.remove(applied.getId(), applied.getSeq())
+                            .setEpoch(applied.getEpoch())
+                            .build())
+                    .reusesSeq = true;
         }
     }
 
@@ -378,6 +409,7 @@ final class Writers {
             if (errand.overtakes != null) {
                 Errand overtaken = begin(errand.overtakes);
                 overtaken.late = errand.snapshot != 0;
+                overtaken.mayLackProof = overtaken.late && errand.bornNanos < levelSevenNanos;
                 List<Errand> reports = phones.get(errand.write.getId()).reports;
                 reports.add(reports.indexOf(errand), overtaken);
             }
@@ -447,7 +479,7 @@ final class Writers {
 
         private void count(Knowledge needed, long sentNanos, long fromNanos) {
             var attempt = new History.Try(new DueWrites.Try(sentNanos / 1000, fromNanos / 1000), needed);
-            batch.stream().filter(errand -> !errand.reusesKey).forEach(errand -> errand.tries.accept(attempt));
+            batch.stream().filter(errand -> !errand.reusesKey && !errand.reusesSeq).forEach(errand -> errand.tries.accept(attempt));
         }
 
         private List<Write> writes() {
@@ -567,6 +599,17 @@ final class Writers {
                 if (outcome != Outcome.INVALID) {
                     throw broken(errand, "has another mark's key, but got " + outcome);
                 }
+                close(errand);
+                return;
+            }
+            if (errand.reusesSeq) {
+                if (outcome != Outcome.SUPERSEDED && outcome != Outcome.INVALID) {
+                    throw broken(errand, "has a report's seq, but got " + outcome);
+                }
+                close(errand);
+                return;
+            }
+            if (outcome == Outcome.INVALID && errand.mayLackProof && cluster.releases.reached() >= Level.SEVEN) {
                 close(errand);
                 return;
             }
