@@ -34,3 +34,13 @@ A first version had no such share, and the independent test of this fix filled a
 
 **What no fix can do.** To tell a late write from a second one at any age, a table must know exactly which seqs have applied. Senders may skip seqs, so after *n* reports that set can take *n* bits and more, for each object and for ever.
 The same holds for the set of ties. So in bounded memory a loser from before the last gap still passes as late, and a late write from before 128 ties is ignored. `TiesTest` has both, expected to fail.
+
+## A refusal ends the guess
+
+**Found by** the independent reading of 0.7.0's known losses, run by a model, which replayed it. A fleet that counts by the clock has a gap at every report, so the first case above was its normal one.
+
+**Cause.** The table had two answers, used and unused, and gave one of them where it knew neither.
+
+**Fix.** From level 7 an object keeps its last few runs of seqs, and a late write from before them is `invalid` if it would set or end anything. Ties are no longer noted. See [the decision](../715-proving-a-late-write-first.md).
+
+**Tests.** `ProvedFirstTest`, and the two of `TiesTest` that were expected to fail. The simulation and `verify` now skip and reuse seqs. Without the rule, two of the simulation's first four seeds fail.

@@ -17,3 +17,14 @@ Any name that is shorter than the ids must be shared by some of them. So only fu
 Tags that 0.5.0 got wrong stay wrong. Its folder is the same as if the fleet had sent those tags last.
 
 **Test.** `CollidingIdsTest` was expected to fail until then.
+
+## The slots of a deleted space
+
+**Found by** the independent reading of 0.7.0's known issues, run by a model.
+
+**Fix.** From level 7 a table notes when the last object that it has cleared away was removed, and treats that time like the one for forgotten ids. Gateways hear it with their outcomes.
+To add those ids to the horizon would have needed no new field, but a large space would push the other spaces' names out of it.
+
+**Cost.** As for a `forget`, a minute after a space is deleted. Only the first of the two cases above is left.
+
+**Test.** `HandlesTest.noHandleFromBeforeASpaceWasDeletedPassesWhateverItsCheck` forges the check. The report moves the slot's next object at level 6, and is refused at level 7.
