@@ -66,7 +66,9 @@ final class ClusterClock {
 
     /** Whether a write that was sent then may have applied below level 7, in a cluster that has since reached it. */
     boolean mayPrecedeSeven(long sentMicros) {
-        return wasBelowSeven && firstAtSevenMicros != Long.MAX_VALUE && sentMicros - LEARNING_MICROS < firstAtSevenMicros;
+        return wasBelowSeven
+                && firstAtSevenMicros != Long.MAX_VALUE
+                && sentMicros - LEARNING_MICROS < firstAtSevenMicros;
     }
 
     /** The last moment up to this one at which the cluster served. */

@@ -121,8 +121,9 @@ final class Mover {
 
     /** Holds back a removal or a report with tags until the next report has applied. */
     private void overtake() {
-        Write first =
-                inputs.chance(0.3) ? Writes.remove(id, nextSeq()).setEpoch(epoch).build() : update(true);
+        Write first = inputs.chance(0.3)
+                ? Writes.remove(id, nextSeq()).setEpoch(epoch).build()
+                : update(true);
         send(List.of(update(inputs.chance(0.2))), true, outcome -> insist(first));
     }
 
@@ -257,7 +258,8 @@ final class Mover {
         Write write = chosen.write;
         if (write.hasLat() && chosen.atLevelSeven && inputs.chance(0.5)) {
             open++;
-            Write removal = Writes.remove(id, write.getSeq()).setEpoch(write.getEpoch()).build();
+            Write removal =
+                    Writes.remove(id, write.getSeq()).setEpoch(write.getEpoch()).build();
             routes.get().write(List.of(removal), outcome -> open--);
         }
         if (write.getEpoch() > 0 && inputs.chance(0.3)) {

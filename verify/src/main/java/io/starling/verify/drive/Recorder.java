@@ -107,7 +107,12 @@ public final class Recorder {
         }
         for (int i = 0; i < Inputs.OBJECTS; i++) {
             boolean throughClient = i % THROUGH_CLIENT == 0;
-            movers.add(new Mover(loop, inputs, inputs.id(i), () -> throughClient ? failover : anyRoute(), failover::provesFirstWrites));
+            movers.add(new Mover(
+                    loop,
+                    inputs,
+                    inputs.id(i),
+                    () -> throughClient ? failover : anyRoute(),
+                    failover::provesFirstWrites));
         }
         movers.forEach(Mover::start);
         fences.start(threads);
