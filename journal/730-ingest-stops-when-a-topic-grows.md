@@ -52,6 +52,20 @@ None of these was built.
 | A new group looks for a key in two partitions, or for an empty last partition | The first takes memory for each id, and sees nothing until a key has moved. The second refuses small trials, and misses a slow producer beside a quick one. The hash shows both cases from the first records. |
 | Check every live record against the hash | An early record in the new place and a later one in the old would still be swapped, so rule 1 would stay. It would also stop producers that choose their own partitions. |
 
+## On real processes
+
+Two processes read a topic that grew from two partitions to three. Keys went back and forth, and timestamps ran backwards. With the new rule, the first process that sorted was killed halfway. Each figure is from one run on four shared cores.
+
+| Visits recorded | Ordering by time | This rule |
+|---|---|---|
+| A producer that kept to two partitions for 390 s | 5,152 of 10,000 | All |
+| A growth before the group began, and 5,000 cars | 152,636 of 250,000 | All |
+
+With 200 cars and a producer that was only 10 s slow, the ordering by time lost none.
+
+The question to the leader cost no freshness that one run could show. Under live records, no answer was stale at round trips of up to 80 ms, where 5% had been at 80 ms. At 100 ms, 18% were, against 29%.
+The rate of one process was not measured again.
+
 ## Cost
 
 - A growth makes the space stale until the operator goes on.
