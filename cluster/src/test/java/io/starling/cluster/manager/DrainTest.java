@@ -261,15 +261,7 @@ class DrainTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a voter that has gone on alone cannot tell that its folder is the newest",
-            withExceptions = AssertionError.class)
-    void aVoterThatWentOnAloneRestartsWithoutADrainedSeed() {
-        restartAndCheck(withAVoterThatWentOnAlone(), 0, 1);
-    }
-
-    @Test
-    void itWaitsUntilItHasItsOperatorsWord() {
+    void aVoterThatWentOnAloneRestartsOnlyOnItsOperatorsWord() {
         TestCluster cluster = withAVoterThatWentOnAlone();
         cluster.world.nodes().forEach(SimNode::powerLoss);
         IntStream.of(0, 1).forEach(cluster::start);
