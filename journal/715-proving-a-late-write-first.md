@@ -31,6 +31,9 @@ A batch of level 6 can commit after one of level 7, so such a row clears its obj
 | A Bloom filter of seqs | It proves only "unused", and refuses at random. Not built. |
 | Zeros mean "nothing came earlier" | Old objects would need a sweep at the upgrade. One bit a slot says it instead. |
 | Call an unknown write `superseded` if nothing visible would change | Built first, and `LateWritesTest` failed. Its version still matters. If that is kept, a second write can silently keep out an older one. If not, a restore can bring back what a removal had ended. |
+| Count a failed write as not missing once it is too late to be proved | Built first, and `FlowControlTest` failed: results turned fresh without tags that an overload had dropped. The answer `invalid` makes nothing stale, but the failure before it counts as any other. |
+| Save the trails of whole pages | Built first. Small tables' checkpoints grew by 500 bytes each, and their log with them, which `LedgerTest` caught. |
+| After the upgrade, take the seq just below a run for unused | It cannot have applied in time, but a plain report may have had it late, which level 6 did not note. That would be a guess again. |
 | The pages of `SlotColumn`, of 2 KiB | Built first, and replaced by chunks of 32 KiB. The gain was within the noise below. |
 
 ## Cost

@@ -9,7 +9,8 @@ public final class Lacks {
     private Lacks() {}
 
     /**
-     * False only if the table shows that it has the write, has no use for it, would call it invalid, or would refuse it for memory or for its space.
+     * False only if the table shows that it has the write, has no use for it, or would refuse it for memory or for its space.
+     * One that has become too late to be proved first is missing until a newer write makes it good.
      *
      * @param tried the snapshot time at which it was tried, or earlier
      */
@@ -21,7 +22,7 @@ public final class Lacks {
             return false;
         }
         boolean isReport = row.op == Write.Op.UPDATE_VALUE || row.op == Write.Op.REMOVE_VALUE;
-        if (isReport && found != IdIndex.ABSENT && table.versions.useOf(found, row) != UsedVersions.Use.UNUSED) {
+        if (isReport && found != IdIndex.ABSENT && table.versions.useOf(found, row) == UsedVersions.Use.USED) {
             return false;
         }
         return switch (row.op) {

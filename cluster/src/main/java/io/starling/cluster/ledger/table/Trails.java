@@ -4,7 +4,6 @@ import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImagePage;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /**
  * The {@link Trail} of each slot's {@link UsedVersions}. A fleet that never skips a seq needs one bit an object, and any other
@@ -77,16 +76,18 @@ final class Trails {
     void save(int page, ImagePage.Builder into) {
         int from = page * Pages.PAGE_SLOTS;
         var trail = new Trail();
-        if (IntStream.range(from, from + Pages.PAGE_SLOTS).anyMatch(slot -> get(slot, trail).low != 0)) {
-            for (int slot = from; slot < from + Pages.PAGE_SLOTS; slot++) {
-                into.addTrails(get(slot, trail).low).addTrails(trail.high);
-            }
+        int to = from + Pages.PAGE_SLOTS;
+        while (to > from && get(to - 1, trail).low == 0) {
+            to--;
+        }
+        for (int slot = from; slot < to; slot++) {
+            into.addTrails(get(slot, trail).low).addTrails(trail.high);
         }
     }
 
     void load(int page, ImagePage saved) {
         int count = saved.getTrailsCount();
-        Malformed.unless(count == 0 || count == 2 * Pages.PAGE_SLOTS, "some trails of a page are missing");
+        Malformed.unless(count % 2 == 0 && count <= 2 * Pages.PAGE_SLOTS, "the trails do not match their page");
         for (int half = 0; half < count; half += 2) {
             set(page * Pages.PAGE_SLOTS + half / 2, saved.getTrails(half), saved.getTrails(half + 1));
         }

@@ -53,13 +53,12 @@ class ProvedFirstTest {
 
     @ParameterizedTest
     @ValueSource(strings = {REMOVAL, BUSY, FIELDS})
-    void aWriteFromBeforeAllThatIsKnownIsInvalidAtEachAttemptAndIsMissingNowhere(String late) {
+    void aWriteFromBeforeAllThatIsKnownIsInvalidAtEachAttempt(String late) {
         table.write(TAXI + NOON, CLAIM);
         byTheClock(1, 20, 2000);
         StoredObject before = table.object("car");
 
         for (long seq : List.of(NOON + 2000, NOON + 3000, NOON + 3000)) {
-            assertThat(isMissing(late + seq)).isFalse();
             assertThat(table.results(late + seq)).singleElement().satisfies(result -> {
                 assertThat(result.outcome()).isEqualTo(INVALID);
                 assertThat(result.detail().getError()).contains("send what still holds with a new seq");
@@ -67,7 +66,17 @@ class ProvedFirstTest {
         }
 
         assertThat(table.object("car")).isEqualTo(before);
-        assertThat(isMissing(late + (NOON + 39_000))).isTrue();
+    }
+
+    @Test
+    void failedTagsThatHaveBecomeTooLateAreMissingUntilNewerOnesCome() {
+        table.write(TAXI + NOON);
+        byTheClock(1, 20, 2000);
+
+        assertThat(isMissing(BUSY + (NOON + 38_000))).as("another has its seq").isFalse();
+        assertThat(isMissing(BUSY + (NOON + 3000))).isTrue();
+        table.write(BUSY + (NOON + 50_000));
+        assertThat(isMissing(BUSY + (NOON + 3000))).isFalse();
     }
 
     @Test
