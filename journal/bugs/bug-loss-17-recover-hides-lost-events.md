@@ -12,6 +12,8 @@ The loss is a new value of `ShardFate.Loss`, and not only a new field. So no pro
 
 **Cost.** A plan's text has 40 more digits for each snapshot at which some shard ended. The plan names one time, the latest, for all shards that lack events.
 
-**Left open.** Damage inside a file of events that nobody has read yet does not show in the plan.
+**Damage that nobody had read** was still missing from the plan, as an independent review, run by a model, noted. The ordinary rereading takes hours. Now each survivor reads all its files of events at full speed before any plan is given, and damage becomes a gap that another survivor may fill.
+The call asks for that only once it has found something to recover, so a mistaken `recover` loads no healthy cluster. A pass holds for an hour, so the confirmation needs no second one. Tying it to the ledger's last step was rejected, since a cluster that lacks only a shard may go on with its steps.
+It costs the time to read the events once. After a minute the call ends, and says how many files are left. A survivor on 0.7.0 checks nothing.
 
-**Tests.** `LastCopiesTest.aRecoveryLosesJustTheEventsThatItsPlanNames` and `ConfirmedPlanTest.oneShardsGainHidesNoOthersLoss`.
+**Tests.** `aRecoveryLosesJustTheEventsThatItsPlanNames` and `aPlanNamesDamageThatNobodyHasReadUnlessAnotherSurvivorMakesUpForIt` in `LastCopiesTest`, and `ConfirmedPlanTest.oneShardsGainHidesNoOthersLoss`.

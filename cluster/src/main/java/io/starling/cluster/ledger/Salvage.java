@@ -21,6 +21,7 @@ final class Salvage {
     private final StepBacklog backlog;
     private final Checkpoints checkpoints;
     private final FenceService fences;
+    private final EventCheck eventCheck;
     private boolean held;
     private boolean frozen;
     private boolean savedFetchedEvents;
@@ -39,6 +40,7 @@ final class Salvage {
         this.backlog = backlog;
         this.checkpoints = checkpoints;
         this.fences = fences;
+        eventCheck = new EventCheck(env, lane, fences.store.events);
     }
 
     /** The ledger must then give up no copy and no part of its log, since no peer may have another. */
@@ -54,7 +56,12 @@ final class Salvage {
     void onAsk(RescueMessage message) {
         RescueAsk ask = message.getAsk();
         var remains = LedgerRemains.newBuilder();
-        if (ask.getStage() != Stage.LOOK) {
+        if (ask.getCheckEvents()) {
+            eventCheck.startIfDue();
+        }
+        if (ask.getStage() == Stage.LOOK) {
+            remains.setUncheckedFiles(eventCheck.filesLeft());
+        } else {
             held = true;
             checkpoints.hold();
         }

@@ -17,6 +17,7 @@ import io.starling.cluster.wire.RescueAsk.Stage;
 import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.Succession;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,9 @@ final class RescueCall {
     /** A survivor that is silent for so many has gone too. */
     private static final int SILENT_TICKS = 4 * QUIET_TICKS;
 
+    /** A call waits so long for the survivors to check their events. They go on without it. */
+    private static final int CHECKING_TICKS = 300;
+
     private final Env env;
     private final List<Long> lineage;
     private final String confirmed;
@@ -61,6 +65,7 @@ final class RescueCall {
     private int ticks;
     private int newsTick;
     private @Nullable Succession succession;
+    private boolean checksEvents;
     private boolean over;
 
     /** @param lineage the ids that the cluster has had, with its present one last */
@@ -158,6 +163,13 @@ final class RescueCall {
 
     private void conclude(Survey survey) {
         Optional<String> refusal = stage == Stage.LOOK ? refusal(survey) : Optional.empty();
+        Optional<Survivor> unchecked = survey.survivors.stream()
+                .max(Comparator.comparingInt(node -> node.ledger().getUncheckedFiles()))
+                .filter(node -> node.ledger().getUncheckedFiles() > 0);
+        if (stage == Stage.LOOK && refusal.isEmpty() && unchecked.isPresent()) {
+            awaitCheck(unchecked.get());
+            return;
+        }
         over = refusal.isPresent() || confirmed.isEmpty();
         if (over) {
             reply.done(refusal.map(RecoverReply.newBuilder()::setRefusal)
@@ -178,6 +190,16 @@ final class RescueCall {
             question = env.random().nextLong();
             asked.retainAll(agents.keySet());
             answered.clear();
+        }
+    }
+
+    /** It is asked for only now, so that a cluster with nothing to recover is spared the reading. */
+    private void awaitCheck(Survivor slowest) {
+        checksEvents = true;
+        over = ticks > CHECKING_TICKS;
+        if (over) {
+            reply.unavailable(slowest.name() + " is still checking its fence events for damage, with "
+                    + slowest.ledger().getUncheckedFiles() + " files left. That goes on, so ask again.");
         }
     }
 
@@ -230,7 +252,7 @@ final class RescueCall {
         var ask = RescueAsk.newBuilder().setStage(stage).setAsker(env.self().node());
         var message = RescueMessage.newBuilder().setQuestion(question);
         if (stage == Stage.LOOK) {
-            asked.forEach(node -> Rescue.send(env, node, message.setAsk(ask)));
+            asked.forEach(node -> Rescue.send(env, node, message.setAsk(ask.setCheckEvents(checksEvents))));
             return;
         }
         Survey known = survey.orElseThrow();

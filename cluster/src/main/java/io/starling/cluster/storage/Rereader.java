@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ public final class Rereader {
     private static final int BYTES_PER_TICK = 256 << 10;
     /** To open a file costs the disk about as much as to read so many bytes. */
     private static final int BYTES_PER_FILE = 16 << 10;
+
+    private static final int HURRIED_SLICE_BYTES = 4 << 20;
 
     private static final long LEAST_PASS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -65,13 +68,37 @@ public final class Rereader {
             }
         }
         if (!rest.isEmpty() && creditBytes > 0) {
-            reading = true;
-            List<Runnable> repairs = new ArrayList<>();
-            lane.submit(() -> readSlice(repairs), () -> {
-                reading = false;
-                repairs.forEach(Runnable::run);
-            });
+            submitSlice(() -> {});
         }
+    }
+
+    /**
+     * In place of the ticks, it makes one pass as fast as the lane goes. After each slice it tells how many files are left. It
+     * says 0 only once the lane has done what the repairs gave it.
+     */
+    public void hurryThroughAll(IntConsumer onFilesLeft) {
+        rest.addAll(files.get());
+        hurry(onFilesLeft);
+    }
+
+    private void hurry(IntConsumer onFilesLeft) {
+        if (rest.isEmpty()) {
+            lane.submit(() -> {}, () -> onFilesLeft.accept(0));
+        } else {
+            onFilesLeft.accept(rest.size());
+            creditBytes = HURRIED_SLICE_BYTES;
+            submitSlice(() -> hurry(onFilesLeft));
+        }
+    }
+
+    private void submitSlice(Runnable then) {
+        reading = true;
+        List<Runnable> repairs = new ArrayList<>();
+        lane.submit(() -> readSlice(repairs), () -> {
+            reading = false;
+            repairs.forEach(Runnable::run);
+            then.run();
+        });
     }
 
     private void readSlice(List<Runnable> repairs) {

@@ -13,10 +13,13 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.ShardFate;
 import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.DeletionCheck;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.LedgerMessage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +184,31 @@ class LastCopiesTest {
                 .sum();
         assertThat(cluster.events(heir, onwards, cursor -> {}))
                 .isEqualTo(Map.of("ENTER depot", kept, "LEAVE depot", kept));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPlanNamesDamageThatNobodyHasReadUnlessAnotherSurvivorMakesUpForIt(boolean twoSurvive) {
+        String damaged = keepers.get(0);
+        cluster.leaveOnly(keepers.subList(0, twoSurvive ? 2 : 1).toArray(String[]::new));
+        world.node(damaged).crash();
+        cluster.start(damaged);
+        world.runFor(millis(500));
+        Disk disk = world.node(damaged).disk(Address.LEDGER);
+        String name = disk.list().stream()
+                .filter(each -> each.startsWith("events-%02d-".formatted(shard)))
+                .findFirst()
+                .orElseThrow();
+        try (Disk.File file = disk.open(name)) {
+            file.write(20, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+        }
+
+        RecoverReply plan = cluster.look(damaged);
+
+        assertThat(plan.getShardsList())
+                .filteredOn(fate -> fate.getLoss() == ShardFate.Loss.OLDER_EVENTS)
+                .isEqualTo(twoSurvive ? List.of() : List.of(plan.getShards(shard)));
+        assertThat(cluster.confirm(damaged, plan.getPlan()).getRefusal()).isEmpty();
     }
 
     @Test
