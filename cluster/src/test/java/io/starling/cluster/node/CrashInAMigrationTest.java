@@ -20,6 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -43,10 +45,12 @@ class CrashInAMigrationTest {
     @ParameterizedTest
     @MethodSource("releases")
     void aFolderOpensWhole(Path release) throws IOException {
-        var calm = new Run(release);
+        ExportPart written = TextFormat.parse(Files.readString(release.resolve("contents.txtpb")), ExportPart.class);
+        var calm = new Run(release, written);
         calm.start();
         List<StoredObject> objects = calm.finish();
-        ExportPart written = TextFormat.parse(Files.readString(release.resolve("contents.txtpb")), ExportPart.class);
+        Map<String, Integer> events = calm.events();
+        assertThat(events.isEmpty()).isEqualTo(written.getFences().isEmpty());
         assertThat(objects)
                 .map(CrashInAMigrationTest::summary)
                 .containsExactlyInAnyOrderElementsOf(written.getObjectsList().stream()
@@ -55,12 +59,15 @@ class CrashInAMigrationTest {
 
         for (int slot : SLOTS) {
             for (int sync = 1; sync <= calm.syncs(slot); sync = Math.max(sync + 1, sync * GROWTH)) {
-                var run = new Run(release);
+                var run = new Run(release, written);
                 run.crashAt(slot, sync);
                 run.start();
                 assertThat(run.finish())
                         .as("after sync %d of slot %d", sync, slot)
                         .containsExactlyInAnyOrderElementsOf(objects);
+                assertThat(run.events())
+                        .as("after sync %d of slot %d", sync, slot)
+                        .isEqualTo(events);
             }
         }
     }
@@ -77,9 +84,15 @@ class CrashInAMigrationTest {
         private final List<Long> syncsBefore;
         private long firstNewStep = Long.MAX_VALUE;
 
-        Run(Path release) {
+        Run(Path release, ExportPart written) {
             folders = new OldFolders(nodes.world, release.resolve("data.zip"));
             node = nodes.world.node(folders.nodes().get(0));
+            // An hour after its last report, so that no event has expired.
+            long last = written.getObjectsList().stream()
+                    .mapToLong(StoredObject::getReported)
+                    .max()
+                    .orElseThrow();
+            node.jumpClock(last + TimeUnit.HOURS.toMicros(1) - SimNode.EPOCH_MICROS);
             // The node that wrote this one left its folder's mark at 5.
             folders.levels.replaceAll((name, level) -> release.endsWith("0.7.0") ? Level.SIX : level);
             migrates = folders.levelOf(node.name(), Level.ofThisRelease()).isAwaited();
@@ -130,6 +143,10 @@ class CrashInAMigrationTest {
                                 object.toBuilder().clearMarkExpires().build()));
             } while (part.getObjectsCount() > 0);
             return objects;
+        }
+
+        Map<String, Integer> events() {
+            return new Disaster(nodes, folders).events(node.name());
         }
 
         private boolean serves() {
