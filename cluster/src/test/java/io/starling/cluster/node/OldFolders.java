@@ -34,7 +34,7 @@ final class OldFolders {
             if (path.endsWith(IDENTITY)) {
                 List<String> values = new String(bytes, ISO_8859_1)
                         .lines()
-                        .map(line -> line.split("=")[1])
+                        .map(line -> line.substring(line.indexOf('=') + 1))
                         .toList();
                 levels.put(values.get(2), Math.max(Level.FIVE, Integer.parseInt(values.get(0))));
                 load(world.node(values.get(2)), files, path.substring(0, path.length() - IDENTITY.length()));
