@@ -16,6 +16,19 @@
 
 On all three, a line or frame that has waited in the node for 500 ms is marked stale.
 
+A peer counts as one that answers pings from its first pong on. The first version sent that ping behind 200 ms of lines, and a reader of one line a second had minutes of backlog before it got there. It now follows the handshake.
+
+One run of 60 s for each, on two cores, with 20 ships that report about 15 times a second. The figures are the age of the last line. The WebSocket readers used Python's `websockets`.
+
+| Reader | 0.7.0 | Now |
+|---|---|---|
+| WebSocket, 20 lines a second, with a queue of 32 | 33 s | 2.1 s |
+| WebSocket, 5 a second, with a queue of 1 | 52 s | 1.1 s |
+| WebSocket, 1 a second, with a queue of 1 | 58 s | 8.9 s |
+| HTTP, 20 a second | 24 s | 7.6 s |
+| The same with a socket buffer of 8 kB | 13 s | 1.0 s |
+| 31 readers at full speed | 0.01 s | 0.01 s |
+
 **What is left.** The node cannot see into a reader's own buffers: the socket's, gRPC's window, a library's queue, or a proxy's. They are bounded in bytes, and only the reader's pings show their delay.
 
 **Not chosen.** Fewer progress lines would only move the limit: the promised ten a second are too many for this reader, and each line that is left out delays a pong.

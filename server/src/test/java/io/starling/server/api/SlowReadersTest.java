@@ -85,7 +85,6 @@ class SlowReadersTest {
     @Test
     void aLongLinkIsNoSlowReader() throws Exception {
         try (Socket reader = openWebSocket()) {
-            takeProbedLine(reader, 1);
             pass(600);
             write(reader, PONG);
             awaitRead(reader);
@@ -99,8 +98,7 @@ class SlowReadersTest {
     @Test
     void aPeerThatNeverAnswersPingsGetsEveryLine() throws Exception {
         try (Socket reader = openWebSocket()) {
-            takeProbedLine(reader, 1);
-            for (int snapshot = 2; snapshot <= 10; snapshot++) {
+            for (int snapshot = 1; snapshot <= 10; snapshot++) {
                 sendAfter(200, progress(snapshot));
                 assertThat(next(reader)).startsWith("{\"progress\":" + snapshot + ",");
             }
@@ -167,10 +165,9 @@ class SlowReadersTest {
         return reader;
     }
 
-    /** It has answered the ping after its first line at once, and owes the pong for its second. */
+    /** It has answered the ping after the handshake at once, and owes the pong for a line. */
     private Socket openBehind() throws Exception {
         Socket reader = openWebSocket();
-        takeProbedLine(reader, 1);
         write(reader, PONG);
         awaitRead(reader);
         takeProbedLine(reader, 2);

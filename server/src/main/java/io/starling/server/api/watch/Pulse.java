@@ -31,7 +31,9 @@ final class Pulse {
     private long sentWhenProbed;
     private long tripNanos = LONGEST_TRIP_NANOS;
 
-    /** What came before the last probe that was answered, or 0. */
+    private boolean hasAnswered;
+
+    /** What came before the last probe that was answered. */
     private long readBytes;
 
     Pulse(Exchange exchange) {
@@ -45,6 +47,7 @@ final class Pulse {
             sendPing.run();
         };
         onSignOfLife();
+        probe(); // Ahead of all lines, so that even a slow reader soon shows that it answers.
         Future<?> timer = exchange.channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
         var unused = exchange.channel.closeFuture().addListener(closed -> timer.cancel(false));
     }
@@ -68,13 +71,14 @@ final class Pulse {
         if (probedNanos != Budget.NOT_WAITING) {
             tripNanos = Math.min(tripNanos, exchange.memory.nanos() - probedNanos);
             probedNanos = Budget.NOT_WAITING;
+            hasAnswered = true;
             readBytes = sentWhenProbed;
         }
     }
 
     /** Not from a peer that has never sent one, nor while it may be among the bytes that the node has yet to read. */
     boolean awaitsPong() {
-        return probedNanos != Budget.NOT_WAITING && readBytes != 0 && !exchange.channel.hasUnreadBytes();
+        return probedNanos != Budget.NOT_WAITING && hasAnswered && !exchange.channel.hasUnreadBytes();
     }
 
     /** The least time that a pong has taken. */
@@ -89,7 +93,7 @@ final class Pulse {
         } else if (exchange.memory.nanos() - quietSince >= ASK_NANOS) {
             quietSince = exchange.memory.nanos();
             if (unanswered == 0) {
-                long unreadBytes = exchange.response.leftBytes() - (readBytes == 0 ? sentWhenHeard : readBytes);
+                long unreadBytes = exchange.response.leftBytes() - (hasAnswered ? readBytes : sentWhenHeard);
                 bytesBeforePing = Math.min(unreadBytes, 2L * WatchStream.SOCKET_BYTES);
             }
             if (unanswered++ < MOST_UNANSWERED + bytesBeforePing / BYTES_PER_PING) {
