@@ -12,7 +12,7 @@ And those refusals had no rows, and nobody left to find their retries ([stale-42
 4. After the hang-up, `LastWord` waits until no ticket is left that a retry could close, and then until a leader has a word that is newer than the last change.
 5. The intake is detached before its loops stop. Its time would stand still otherwise, and a node that dies 400 ms behind makes all spaces stale for 10 s. That was found by reading.
 
-A node that stands by cannot see where its callers' replies end. It closes its link instead, and the gateway answers what it has taken from that link before it hangs up.
+A node that stands by cannot see where its callers' replies end. It tells its gateway, which ends those connections in the same way. Then it waits until it has let go of its copies of their writes, which takes half a second.
 
 **Options that were not built.**
 
@@ -22,11 +22,15 @@ A node that stands by cannot see where its callers' replies end. It closes its l
 | Keep idle connections open until the hang-up | Each one's next write would be refused. A closed idle connection is noticed by its client before that writes. |
 | Stop reading, and count nothing that comes later | The simplest, but it marks less than 0.7.0 did. |
 | Hand the rows to another gateway | It needs a new message, and so a level. Waiting costs only the time of the retry. |
-| A new advice from the standby to its gateway | 0.7.0 would misread it. It already aborts the connections of a link that ends, which is no worse than before. |
+| A new advice from the standby to its gateway | 0.7.0 would misread it. It ignores a stall of connection 0, so that is the signal. |
+
+**What failed.** At first the standby closed its link as the signal. That gave its copies of the last half second's writes tickets, some of them overdue at once, and two of three real stops were stale for 0.1 to 0.2 s. With the link kept, none of three was.
 
 **Cost.** A stop with callers takes 0.1 s longer, and one round more. With a write that nobody retries, it takes up to 10 s, within `--stop-within`.
 
 **Result.** On three real nodes, six stops under writes every 100 ms had no stale moment, and no write got a refusal. Twelve attempts found the port closed.
 A line that was sent down an ended feed in the last 0.1 s made results stale after at most 0.44 s in eight of eight stops, and they were fresh at its retry.
+
+Under writes on new connections and a fast feed, two stops of 0.7.0 applied six writes without a reply, and were stale for 12 and 15 s. Six stops of this release had neither, two of them beside nodes of 0.7.0.
 
 **What is left.** A write that crosses the close of its connection is never read, like one sent to a node that has gone. So is a gRPC message that crosses the end of its stream.

@@ -19,4 +19,4 @@ The last recorded check of 0.7.0, run by a model, saw writes apply without a rep
 
 The port now [closes first](../710-a-clean-stop.md). Reading found two more of the kind: a node that stands by cut off the replies of its gateway, and a parting closed a call of gRPC over HTTP/1.1 at once.
 
-**Tests.** `CleanStopTest.noNewCallerGetsInWhileTheLastWritesAreAnswered` and `aNodeThatStandsByWaitsForItsGatewaysReplies`, which fail without the fix.
+**Tests.** `CleanStopTest.noNewCallerGetsInWhileTheLastWritesAreAnswered` and `aNodeThatStandsByWaitsForItsGatewaysRepliesAndThenForItsCopies`, which fail without the fix.

@@ -175,7 +175,7 @@ public final class ApiServer implements AutoCloseable {
         server.shutdown();
         port.answerOpenWrites(Duration.ofNanos(endNanos - System.nanoTime()).plus(ANSWERING));
         server.shutdownNow();
-        port.hangUp();
+        port.hangUp(endNanos + ANSWERING.toNanos());
         long patienceNanos = Math.max(0, endNanos - System.nanoTime());
         var handedOver = new CountDownLatch(1);
         writes.tickets().handOver(patienceNanos, handedOver::countDown);

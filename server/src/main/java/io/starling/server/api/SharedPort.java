@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
@@ -133,9 +134,12 @@ final class SharedPort {
         partings.answerBeforeStop(connections, within);
     }
 
-    /** Blocks too. */
-    void hangUp() {
+    /** Blocks too, until no further ticket can come of the writes that it has passed on, or until that time. */
+    void hangUp(long endNanos) {
         connections.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
+        while (standby.keepsWrites() && System.nanoTime() - endNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(TICK_MS, TimeUnit.MILLISECONDS);
+        }
     }
 
     private final class FirstBytes extends ByteToMessageDecoder {

@@ -100,7 +100,11 @@ class CleanStopTest {
     }
 
     @Test
-    void aNodeThatStandsByWaitsForItsGatewaysReplies() throws Exception {
+    void aNodeThatStandsByWaitsForItsGatewaysRepliesAndThenForItsCopies() throws Exception {
+        ports.lastWord = then -> {
+            ports.tickets.add("handed over");
+            then.run();
+        };
         var far = new ScriptedPorts();
         far.acknowledger = held::add;
         try (var node = new Served(ports.ports());
@@ -120,7 +124,14 @@ class CleanStopTest {
                 reply.run();
 
                 assertThat(stream.read().getOutcomesList()).containsExactly(Outcome.APPLIED);
+                readAll(feed);
+                assertThat(ports.tickets).as("while the gateway answers").isEmpty();
+
+                gateway.close(); // The clock stands still, so the copies are too young to be let go.
                 stop.get();
+                assertThat(ports.tickets)
+                        .filteredOn(each -> each.endsWith("opened") || each.equals("handed over"))
+                        .containsExactly("default opened", "default opened", "handed over");
             }
         }
     }

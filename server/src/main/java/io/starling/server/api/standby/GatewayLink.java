@@ -135,7 +135,7 @@ public final class GatewayLink {
     private volatile long idleNanos = KEEP_NANOS;
     private volatile Reading best = new Reading(0, 0);
     private boolean up;
-    private boolean stopping;
+    private volatile boolean stopping;
     private volatile boolean over;
 
     GatewayLink(String address, Home home, Runnable onUp, Runnable onOver) {
@@ -173,11 +173,7 @@ public final class GatewayLink {
                 context.close();
             }
         });
-        gateway.closeFuture().addListener(unused -> {
-            if (!stopping) {
-                end();
-            }
-        });
+        gateway.closeFuture().addListener(unused -> end());
         gateway.config().setAutoRead(true);
         gateway.write(Unpooled.copyInt(OPENING));
         ask(gateway);
@@ -196,6 +192,9 @@ public final class GatewayLink {
                 .toList();
         if (!stalled.isEmpty()) {
             gateway.write(LinkMessages.stalls(stalled));
+        }
+        if (stopping) {
+            gateway.write(LinkMessages.stalls(List.of(LinkMessages.STOPPING)));
         }
         askedNanos = nanos();
         boolean padded = !answered || (!carried.isEmpty() && askedNanos - paddedNanos >= PAD_NANOS);
@@ -226,17 +225,9 @@ public final class GatewayLink {
         return slowForFirstWrites ? Advice.STAY_BUT_NO_NEW_ONES : Advice.STAY;
     }
 
-    /**
-     * Has the gateway answer the writes that it has taken, and hang up. The callers get its replies until the link's silence ends them.
-     * Any thread may call.
-     */
+    /** Has the gateway answer the writes that it has taken, and hang up on the callers. Any thread may call. */
     void stop() {
-        home.loop.execute(() -> {
-            stopping = true;
-            if (channel != null) {
-                channel.close();
-            }
-        });
+        stopping = true;
     }
 
     /** A caller is about to use it. */

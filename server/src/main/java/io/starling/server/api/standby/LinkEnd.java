@@ -14,7 +14,7 @@ import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.intake.Connection;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -23,14 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway's end of a {@link GatewayLink}. It knows whom the other node lets in, and the connections that came over it
- * end with it, once their writes have their replies.
+ * end with it.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
 public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     /** The other end has given up long before. A machine that is lost closes nothing. */
     private static final int SILENCE_SECONDS = 3;
 
-    private static final String ENDED = "the node that passes this connection on is leaving. Try another node.";
+    private static final String STOPPING = "the node that passes this connection on is stopping. Try another node.";
 
     private static final AttributeKey<LinkEnd> PASSED_BY = AttributeKey.valueOf("passedBy");
 
@@ -96,10 +96,7 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
         if (LinkMessages.isStalls(message)) {
-            LinkMessages.readStalls(message)
-                    .map(carried::get)
-                    .filter(Objects::nonNull)
-                    .forEach(Connection::onCallerStalled);
+            LinkMessages.readStalls(message).forEach(this::onStall);
         } else if (!LinkMessages.isQuestion(message)) {
             long id = message.readLong();
             grants = LinkMessages.readGrants(message);
@@ -115,6 +112,16 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
         }
     }
 
+    private void onStall(int number) {
+        if (number == LinkMessages.STOPPING) {
+            carried.values().stream()
+                    .filter(passed -> OpenWrites.of(passed).stopped().isEmpty())
+                    .forEach(passed -> OpenWrites.hangUpOnceAnswered(passed, STOPPING));
+        } else {
+            Optional.ofNullable(carried.get(number)).ifPresent(Connection::onCallerStalled);
+        }
+    }
+
     private long readBytes(int number) {
         Connection passed = carried.get(number);
         return passed == null ? Flow.ABSENT : StampedBytes.readBytes(passed);
@@ -123,13 +130,7 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         all.byId.values().removeIf(this::equals);
-        for (Connection passed : carried.values()) {
-            if (OpenWrites.of(passed).stop(ENDED)) {
-                OpenWrites.hangUpOnceAnswered(passed, ENDED);
-            } else {
-                passed.abortAfter(0);
-            }
-        }
+        carried.values().forEach(passed -> passed.abortAfter(0));
     }
 
     @Override

@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  * with its space and roles.
  */
 final class LinkMessages {
+    /** Among the stalls, it asks the gateway to answer the writes of all callers, and to hang up. Release 0.7.0 ignores it. */
+    static final int STOPPING = 0;
+
     private static final String OPEN = "open";
     private static final byte STALLS_END = 1;
     private static final int FLOW_BYTES = Integer.BYTES + Long.BYTES;

@@ -43,6 +43,7 @@ public final class Standby {
     private final Executor resolver;
     private final GatewayLink.Home ofLinks;
     private final EventLoop home;
+    private final Budget room;
 
     // Only the home loop touches these.
     private final List<CompletableFuture<GatewayLink>> waiting = new ArrayList<>();
@@ -123,7 +124,7 @@ public final class Standby {
         this.tls = tls;
         this.resolver = resolver;
         home = loops.acceptor();
-        var room = new Budget("copies of writes that were passed on", keptBytes);
+        room = new Budget("copies of writes that were passed on", keptBytes);
         ofLinks = new GatewayLink.Home(
                 admin,
                 grants,
@@ -136,6 +137,11 @@ public final class Standby {
 
     public boolean isOn() {
         return !admin.duty().gateways().isEmpty();
+    }
+
+    /** Whether it has copies of writes, which get tickets if their link ends now. */
+    public boolean keepsWrites() {
+        return room.fullness() > 0;
     }
 
     public long cluster() {
