@@ -211,17 +211,8 @@ class RemadeSpaceTest extends ThreeNodes {
 
     @Test
     void aFenceWithoutAStampGoesToTheSpaceThatHasTheNameWhenItArrives() {
-        var put = FenceOp.newBuilder();
-        put.getPutBuilder()
-                .setName("toll")
-                .setVersion(1)
-                .setChannel("tolls")
-                .getCircleBuilder()
-                .setLon(13)
-                .setLat(52)
-                .setMeters(9);
-        Runnable attempt = () -> nodes.<List<FenceResult>>ask(
-                reply -> in("b", FLEET).fences().change(List.of(put.build()), reply::done));
+        Runnable attempt = () ->
+                nodes.<List<FenceResult>>ask(reply -> in("b", FLEET).fences().change(List.of(toll()), reply::done));
         attempt.run();
         remake();
 
@@ -235,15 +226,6 @@ class RemadeSpaceTest extends ThreeNodes {
 
     @Test
     void theLedgerIsToldWhenEachPutOfAFenceWasSent() {
-        var put = FenceOp.newBuilder();
-        put.getPutBuilder()
-                .setName("toll")
-                .setVersion(1)
-                .setChannel("tolls")
-                .getCircleBuilder()
-                .setLon(13)
-                .setLat(52)
-                .setMeters(9);
         long before = nodes.ask(nodes.ports("a").spaces()::list).orElseThrow().getVersion();
         Set<Long> told = new TreeSet<>();
         world.network().tap((from, to, message) -> {
@@ -256,11 +238,23 @@ class RemadeSpaceTest extends ThreeNodes {
 
         for (Stamp stamp : List.of(
                 Stamp.NONE, Stamp.UNTIMED, new Stamp(in("b", FLEET).writes().stampTime(), 0))) {
-            nodes.<List<FenceResult>>ask(
-                    reply -> in("c", FLEET).changeFences(List.of(put.build()), 0, stamp, reply::done));
+            nodes.<List<FenceResult>>ask(reply -> in("c", FLEET).changeFences(List.of(toll()), 0, stamp, reply::done));
         }
 
         assertThat(told).containsExactly(0L, 1L, before);
+    }
+
+    private static FenceOp toll() {
+        var put = FenceOp.newBuilder();
+        put.getPutBuilder()
+                .setName("toll")
+                .setVersion(1)
+                .setChannel("tolls")
+                .getCircleBuilder()
+                .setLon(13)
+                .setLat(52)
+                .setMeters(9);
+        return put.build();
     }
 
     private void remake() {
