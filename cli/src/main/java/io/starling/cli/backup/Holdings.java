@@ -28,7 +28,8 @@ public final class Holdings {
     /** By space, the backups that its objects are from. These show a restore that has not ended too. */
     private final SetMultimap<String, BackupId> sources = HashMultimap.create();
 
-    private final Set<String> withObjects = new HashSet<>();
+    /** The spaces with an object that is not wholly from noted backups. */
+    private final Set<String> withOwnObjects = new HashSet<>();
     private final SetMultimap<String, String> fences = HashMultimap.create();
 
     private Holdings(Target target) {
@@ -54,7 +55,9 @@ public final class Holdings {
         String space = orTargets(part.getSpace());
         fences.putAll(space, BackupFile.puts(part).keySet());
         for (StoredObject object : part.getObjectsList()) {
-            withObjects.add(space);
+            if (object.getSourcesCount() == 0) {
+                withOwnObjects.add(space);
+            }
             sources.putAll(space, object.getSourcesList());
             sources.putAll(space, object.getPartialSourcesList());
         }
@@ -78,8 +81,8 @@ public final class Holdings {
         if (isOwn(space, saved) || taken.covers(saved.id)) {
             return false;
         }
-        boolean hasData = withObjects.contains(space) || !saved.puts.keySet().containsAll(fences.get(space));
-        return (hasData && saved.id.getSnapshot() < unnotedUntil(space, saved))
+        boolean hasOwnData = withOwnObjects.contains(space) || (taken.isEmpty() && !saved.puts.keySet().containsAll(fences.get(space)));
+        return (hasOwnData && saved.id.getSnapshot() < unnotedUntil(space, saved))
                 || taken.without(saved.lineage()).backups().stream()
                         .anyMatch(other -> other.getSnapshot() < saved.unnotedUntil);
     }

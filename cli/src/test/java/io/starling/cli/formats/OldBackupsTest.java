@@ -176,6 +176,28 @@ class OldBackupsTest {
         }
     }
 
+    /** A table notes the upgrade only at its next write, which in a quiet cluster may be a restore's. */
+    @Test
+    void whatNotedBackupsHaveBroughtIsNeverInDoubt() throws Exception {
+        try (var node = node("source")) {
+            node.client.fences().put(DEPOT).join();
+            report(node.client, "first");
+            save(node.client, "earlier");
+            node.client.fences().delete(DEPOT.getName(), 2).join();
+            report(node.client, "second");
+            save(node.client, "later");
+        }
+        try (var node = node("target")) {
+            node.client.write(Restores.writesOf(StoredObject.newBuilder().setId("nothing").build()).get(0)).join();
+            assertThat(node.export().getOrigins(0).getUnnotedUntil()).isPositive();
+
+            assertThat(restore(node, "earlier")).isZero();
+            assertThat(restore(node, "later")).isZero();
+
+            assertThat(ids(node.client)).containsExactlyInAnyOrder("first", "second");
+        }
+    }
+
     @ParameterizedTest(name = "from {0}")
     @ValueSource(strings = {"default", "rides"})
     void membersWhoEnteredTogetherKeepTheirOrderInAnotherSpace(String space) throws Exception {
