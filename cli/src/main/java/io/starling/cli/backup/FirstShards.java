@@ -66,9 +66,9 @@ final class FirstShards {
 
     /** Those with members whose order {@link #fillIn} could not keep. */
     List<String> unorderedFences() {
-        return withoutShard.entrySet().stream()
-                .filter(each -> each.getCount() > 1)
-                .map(each -> each.getElement().fence)
+        return withoutShard.elementSet().stream()
+                .filter(arrival -> withoutShard.count(arrival) > 1)
+                .map(Arrival::fence)
                 .toList();
     }
 

@@ -30,6 +30,7 @@ public final class Holdings {
 
     /** The spaces with an object that is not wholly from noted backups. */
     private final Set<String> withOwnObjects = new HashSet<>();
+
     private final SetMultimap<String, String> fences = HashMultimap.create();
 
     private Holdings(Target target) {
@@ -81,7 +82,8 @@ public final class Holdings {
         if (isOwn(space, saved) || taken.covers(saved.id)) {
             return false;
         }
-        boolean hasOwnData = withOwnObjects.contains(space) || (taken.isEmpty() && !saved.puts.keySet().containsAll(fences.get(space)));
+        boolean hasOwnData = withOwnObjects.contains(space)
+                || (taken.isEmpty() && !saved.puts.keySet().containsAll(fences.get(space)));
         return (hasOwnData && saved.id.getSnapshot() < unnotedUntil(space, saved))
                 || taken.without(saved.lineage()).backups().stream()
                         .anyMatch(other -> other.getSnapshot() < saved.unnotedUntil);

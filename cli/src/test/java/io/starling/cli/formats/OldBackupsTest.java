@@ -188,7 +188,11 @@ class OldBackupsTest {
             save(node.client, "later");
         }
         try (var node = node("target")) {
-            node.client.write(Restores.writesOf(StoredObject.newBuilder().setId("nothing").build()).get(0)).join();
+            node.client
+                    .write(Restores.writesOf(
+                                    StoredObject.newBuilder().setId("nothing").build())
+                            .get(0))
+                    .join();
             assertThat(node.export().getOrigins(0).getUnnotedUntil()).isPositive();
 
             assertThat(restore(node, "earlier")).isZero();
