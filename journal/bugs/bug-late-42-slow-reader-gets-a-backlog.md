@@ -10,30 +10,33 @@
 
 | Way | What the node sees | What it does |
 |---|---|---|
-| WebSocket | A ping follows a round every 200 ms. Its pong says that the peer's library has read that far. | If it is 200 ms later than the link explains, `ReaderPace` keeps rounds back until all has been read. They merge meanwhile. |
-| HTTP, and a peer that never answers pings | Whether the socket has sent what it held 200 ms ago (`SendQueue`) | The same |
+| WebSocket, if the reader does not ping | A ping follows a round every 200 ms. Its pong says that the peer's library has read that far. | If it is 200 ms later than the link explains, `ReaderPace` keeps rounds back until all has been read. They merge meanwhile. |
+| HTTP, and any other WebSocket | Whether the socket has sent what it held 200 ms ago (`SendQueue`) | The same |
 | gRPC | How long the oldest frame has waited for the client's window. The socket holds 128 kB unsent at most. | After 500 ms the gateway merges. |
 
 On all three, a line or frame that has waited in the node for 500 ms is marked stale.
 
-A peer counts as one that answers pings from its first pong on. The first version sent that ping behind 200 ms of lines, and a reader of one line a second had minutes of backlog before it got there. It now follows the handshake.
+A reader who sends a `ping` line within 500 ms of its first watch gets no pings from the node, since it sees its own delay. Any other is held to its pongs from the first on.
+
+A ping right after the handshake was tried, and took the reader of one line a second below down to 9 s. But hand-written readers that ping by themselves had never met a ping of the protocol, and failed on it.
+Holding lines back before the first pong would stall those that ignore pings, which worked as long as they kept sending.
 
 One run of 60 s for each, on two cores, with 20 ships that report about 15 times a second. The figures are the age of the last line. The WebSocket readers used Python's `websockets`.
 
 | Reader | 0.7.0 | Now |
 |---|---|---|
-| WebSocket, 20 lines a second, with a queue of 32 | 33 s | 2.1 s |
-| WebSocket, 5 a second, with a queue of 1 | 52 s | 1.1 s |
-| WebSocket, 1 a second, with a queue of 1 | 58 s | 8.9 s |
-| HTTP, 20 a second | 24 s | 7.6 s |
-| The same with a socket buffer of 8 kB | 13 s | 1.0 s |
+| WebSocket, 20 lines a second, with a queue of 32 | 33 s | 1.9 s |
+| WebSocket, 5 a second, with a queue of 1 | 52 s | 8.5 s, after 26 s at first |
+| WebSocket, 1 a second, with a queue of 1 | 58 s | 57 s |
+| HTTP, 20 a second | 24 s | 7.7 s |
+| The same with a socket buffer of 8 kB | 13 s | 1.3 s |
 | 31 readers at full speed | 0.01 s | 0.01 s |
 
-**What is left.** The node cannot see into a reader's own buffers: the socket's, gRPC's window, a library's queue, or a proxy's. They are bounded in bytes, and only the reader's pings show their delay.
+**What is left.** The node cannot see into a reader's own buffers: the socket's, gRPC's window, a library's queue, or a proxy's. Nor does it know a WebSocket's pace before the first pong, so a very slow reader fills those buffers once. They are bounded in bytes, and only the reader's pings show their delay.
 
 **Not chosen.** Fewer progress lines would only move the limit: the promised ten a second are too many for this reader, and each line that is left out delays a pong.
 A low mark for unsent bytes is too coarse for HTTP, since Linux still fills its last packet buffer, of up to 64 kB. Letting the stream go on at the first late pong keeps twice as many lines in flight.
 
-**Cost.** Five pings a second on each WebSocket, and five calls to the kernel on each HTTP stream.
+**Cost.** Five calls to the kernel a second on each stream of lines, and five pings on each WebSocket that sends none.
 
 **Test.** `SlowReadersTest`. Its four cases of a backlog fail when no round is kept back and no line is marked.

@@ -16,6 +16,7 @@ import io.starling.cluster.port.QueryPort;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +86,7 @@ class SlowReadersTest {
     @Test
     void aLongLinkIsNoSlowReader() throws Exception {
         try (Socket reader = openWebSocket()) {
+            takeProbedLine(reader, 1);
             pass(600);
             write(reader, PONG);
             awaitRead(reader);
@@ -98,6 +100,18 @@ class SlowReadersTest {
     @Test
     void aPeerThatNeverAnswersPingsGetsEveryLine() throws Exception {
         try (Socket reader = openWebSocket()) {
+            takeProbedLine(reader, 1);
+            for (int snapshot = 2; snapshot <= 10; snapshot++) {
+                sendAfter(200, progress(snapshot));
+                assertThat(next(reader)).startsWith("{\"progress\":" + snapshot + ",");
+            }
+        }
+    }
+
+    @Test
+    void aPeerThatPingsByItselfGetsNothingButLines() throws Exception {
+        try (Socket reader = openWebSocket()) {
+            say(reader, "{\"op\":\"ping\",\"token\":1}");
             for (int snapshot = 1; snapshot <= 10; snapshot++) {
                 sendAfter(200, progress(snapshot));
                 assertThat(next(reader)).startsWith("{\"progress\":" + snapshot + ",");
@@ -110,7 +124,7 @@ class SlowReadersTest {
     void linesDoNotPileUpInTheNodesSocket() throws Exception {
         try (var reader = new Socket()) {
             reader.setReceiveBufferSize(4 << 10);
-            reader.connect(new InetSocketAddress("127.0.0.1", served.port));
+            reader.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), served.port));
             String request = "POST /v1/watch HTTP/1.0\r\nContent-Length: " + WATCH.length() + "\r\n\r\n" + WATCH;
             reader.getOutputStream().write(request.getBytes(UTF_8));
             gateway = cluster.subscribers.take();
@@ -162,12 +176,21 @@ class SlowReadersTest {
         Socket reader = served.connect();
         Served.openWebSocket(reader, "");
         gateway = cluster.subscribers.take();
+        say(reader, WATCH);
+        pass(300);
         return reader;
     }
 
-    /** It has answered the ping after the handshake at once, and owes the pong for a line. */
+    private void say(Socket reader, String line) throws Exception {
+        reader.getOutputStream().write(new byte[] {(byte) 0x81, (byte) (0x80 | line.length()), 0, 0, 0, 0});
+        reader.getOutputStream().write(line.getBytes(UTF_8));
+        cluster.watchRequests.take();
+    }
+
+    /** It has answered the ping after its first line at once, and owes the pong for its second. */
     private Socket openBehind() throws Exception {
         Socket reader = openWebSocket();
+        takeProbedLine(reader, 1);
         write(reader, PONG);
         awaitRead(reader);
         takeProbedLine(reader, 2);

@@ -47,7 +47,6 @@ final class Pulse {
             sendPing.run();
         };
         onSignOfLife();
-        probe(); // Ahead of all lines, so that even a slow reader soon shows that it answers.
         Future<?> timer = exchange.channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
         var unused = exchange.channel.closeFuture().addListener(closed -> timer.cancel(false));
     }

@@ -4,13 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Standstill;
 import io.starling.server.net.SendQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps lines back from a reader who has fallen behind, since they can be merged only while the node has them. Buffers hold
  * minutes of a quiet stream, so this goes by time: now and then a <i>probe</i> follows a round. It is through once the socket
- * has sent all before it, and a WebSocket's peer has answered its ping. Only the event loop uses it.
+ * has sent all before it, and a WebSocket's peer has answered its ping. Only the event loop may call, but for
+ * {@link #onOperation}.
  */
 final class ReaderPace {
     /** Between two probes, and what one may take beyond the way there and back. */
@@ -26,12 +28,24 @@ final class ReaderPace {
     /** Whether a round has followed the last probe. */
     private boolean unprobed;
 
+    private volatile long firstOperationNanos = Budget.NOT_WAITING;
+    private volatile boolean pings;
+
     ReaderPace(Exchange exchange) {
         this.exchange = exchange;
         socket = new SendQueue(exchange.channel);
         WebSocket webSocket = exchange.channel.pipeline().get(WebSocket.class);
         pulse = webSocket == null ? null : webSocket.pulse;
         probedNanos = exchange.memory.nanos();
+    }
+
+    /** One thread at a time may call. */
+    void onOperation(boolean isPing) {
+        if (isPing) {
+            pings = true;
+        } else if (firstOperationNanos == Budget.NOT_WAITING) {
+            firstOperationNanos = exchange.memory.nanos();
+        }
     }
 
     /** Whether a round may begin now. After a late probe none may, until the reader has had all lines. */
@@ -61,9 +75,15 @@ final class ReaderPace {
         probeDue = false;
         unprobed = false;
         socket.mark();
-        if (pulse != null) {
+        if (pulse != null && isBlind()) {
             pulse.probe();
         }
+    }
+
+    /** A reader who pings sees its own delay, and is spared the node's pings. */
+    private boolean isBlind() {
+        long first = firstOperationNanos;
+        return !pings && first != Budget.NOT_WAITING && Standstill.isLate(first, probedNanos);
     }
 
     private void setBehind(boolean next, long nowNanos) {

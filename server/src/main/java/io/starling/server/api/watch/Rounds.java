@@ -30,13 +30,14 @@ final class Rounds {
         void write(Frames frames, @Nullable String lastWord) throws IOException;
     }
 
+    final ReaderPace pace;
+
     private final Exchange exchange;
     private final Connection connection;
     private final WatchLines lines;
     private final Writer writer;
     private final Runnable run = this::run;
     private final Runnable round = this::round;
-    private final ReaderPace pace;
     private Frames filling = new Frames();
     private Frames taken = new Frames();
     private volatile long backlogBytes;

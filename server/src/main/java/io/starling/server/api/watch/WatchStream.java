@@ -125,6 +125,7 @@ public final class WatchStream implements QueryPort.Subscriber {
             return new WatchLines.Failed((Line.Bad) line);
         }
         WatchOp op = watching.op();
+        rounds.pace.onOperation(op.hasPing());
         if (op.hasPing()) {
             request.addOps(WatchOp.newBuilder().setPing(lines.pings.ping(op.getPing())));
             return null;
