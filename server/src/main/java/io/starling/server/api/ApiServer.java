@@ -32,6 +32,7 @@ import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Serves HTTP and gRPC on one port. */
 public final class ApiServer implements AutoCloseable {
@@ -44,6 +45,8 @@ public final class ApiServer implements AutoCloseable {
 
     /** For the leader to hear of the last tickets. */
     private static final Duration TELLING = Duration.ofMillis(300);
+
+    private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(ApiServer.class);
 
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -179,7 +182,9 @@ public final class ApiServer implements AutoCloseable {
         long patienceNanos = Math.max(0, endNanos - System.nanoTime());
         var handedOver = new CountDownLatch(1);
         writes.tickets().handOver(patienceNanos, handedOver::countDown);
-        Uninterruptibles.awaitUninterruptibly(handedOver, TELLING.plusNanos(patienceNanos));
+        if (!Uninterruptibles.awaitUninterruptibly(handedOver, TELLING.plusNanos(patienceNanos))) {
+            LOG.info("No leader has heard of the last writes in time, so the stop is like a crash for those.");
+        }
         writes.attach(writes::nanos); // Or the node would seem to fall behind with its sockets.
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
         workers.close();
