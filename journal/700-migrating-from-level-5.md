@@ -46,8 +46,9 @@ The code that only reads old data was not moved into one package. `Format1Table`
 ## Tests
 
 `MigrationTest` runs on the folders of three real nodes of 0.6.0, one of which lags. `CrashInAMigrationTest` cuts the power during the syncs of each fixture's migration.
+It tries syncs 1, 3, 9 and so on of each actor, in half a minute. One run with every sync of all eleven fixtures passed, in seven minutes on four cores.
 
 The fixture `0.7.0` has steps of level 6 in a folder that is marked 5, since the node that wrote it stored no level. `0.7.0-upgraded` is the folder of 0.6.0 after the real 0.7.0 has upgraded it, so it is marked 6 and its log has steps of both levels.
 
 On real processes, a node of this build waited beside 0.6.0 and beside 0.7.0 at level 5. The first try showed that it added the file `reserve` to the folder, which now comes after the gate.
-A node that had run alone went back to 0.6.0 with all its events.
+A node that had run alone went back to 0.6.0 with all its events. Three nodes of 0.5.0 migrated, and one of them alone was recovered.
