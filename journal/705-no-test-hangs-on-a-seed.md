@@ -17,3 +17,20 @@ That fails the build for a harmless change, and hides the bugs: one was a broken
 A test that is expected to fail passes whichever of its assertions fails, so it guards nothing. That is why the limits are no longer written that way.
 
 `ResendTest` was the weakest of the others. Its burst comes once in about 40 stalls, and it tried 60, so about one timing in five would have passed it. It now tries 600.
+
+## The experiment again
+
+With the tick at 241 ms, no verdict changed in the package `simulation`, nor in `ResendTest`, `ReadinessTest`, `UnheardFailuresTest` and `MinoritiesTest`. The rest of the suite was not run that way.
+
+## One test still hangs on timing
+
+`DrillTest.aLostLeaderMakesNothingStaleOnEightCores` allows no stale query at the loss, and 150 ms at the return. Its seed 3 began to fail during this release, with 6 ms.
+The first guess was the fix for a leader without a majority. That was wrong: in all eight seeds that were traced, the new leader had its majority before its first cut.
+
+| Build | Seeds | Stale at the loss, ms | Over 150 ms at the return |
+|---|---|---|---|
+| 0.7.0 | 1 to 32 | 15 and 37 | 177 |
+| 0.8.0, after the fixes of losses | 1 to 28 | 6, 8 and 9 | 158 |
+
+So the cluster misses this target in about one run of ten, and did before. In the three traced misses, one or two of the 600 queries were marked 400 to 417 ms after the loss, and were back within 10 ms.
+Four seeds then fail after about a third of all changes of timing. The test is right, and keeps its limits and seeds. It needs a failover that is some 40 ms quicker.
