@@ -29,7 +29,6 @@
         <include>api/src/main/protobuf/**</include>
         <include>clients/**</include>
         <include>examples/**</include>
-        <include>journal/**</include>
       </includes>
       <excludes>
         <exclude>%regex[(.*/)?(node_modules|target|dist|build|generated|__pycache__)(/.*)?]</exclude>
