@@ -360,14 +360,14 @@ paths:
       operationId: tellWaiting
       summary: Says how long a sender's oldest live write has had no outcome. Needs the role write.
       description: >-
-        The wait counts towards the staleness of the space, until the sender's next word or for half a second.
+        The wait counts towards the staleness of the space, until the sender's next post or for half a second.
         From 100 ms on, post it every 50 ms to several nodes, on connections that carry no writes. It takes `Starling-Sent`.
       parameters:
         - {name: sender, in: query, required: true, description: A random number that stands for the sender., schema: {type: integer, format: int64, minimum: 1}}
         - {name: ms, in: query, description: The wait. 0 withdraws it., schema: {type: integer, minimum: 0}}
       responses:
         "200":
-          description: The node has the word.
+          description: The node has noted the wait.
           content:
             application/json:
               schema: {type: object}
