@@ -2,7 +2,7 @@
 
 ## The problem
 
-With links at 80%, a kill and restart left results stale for over 14 s ([480](480-what-still-fed-a-stall.md)). Four nodes then carry the load of five, so the busiest have next to nothing to spare.
+With links at 80%, a kill and restart left results stale for over 14 s ([480](480-being-late-makes-less-work.md)). Four nodes then carry the load of five, so the busiest have next to nothing to spare.
 The runs of [581](581-runs-at-four-fifths.md) sampled each node every second. Some also logged which gateway held freshness back, why the client left one, and long turns of actors.
 
 | Seen | Cause | Change |
