@@ -34,3 +34,17 @@ The first guess was the fix for a leader without a majority. That was wrong: in 
 
 So the cluster misses this target in about one run of ten, and did before. In the three traced misses, one or two of the 600 queries were marked 400 to 417 ms after the loss, and were back within 10 ms.
 Four seeds then fail after about a third of all changes of timing. The test is right, and keeps its limits and seeds. It needs a failover that is some 40 ms quicker.
+
+### Where the 400 ms go
+
+Traces of each plan in seeds 1, 3, 19 and 26 show this. Nothing was changed yet, since no single step would cure both causes.
+
+| ms after the loss | What happens |
+|---|---|
+| 110 to 135 | The new leader makes its first cut. |
+| 130 to 205 | Clients leave the lost gateway, and the others place its queries. Gateways avoid the lost host at about 150. |
+| 170 to 320 | Most queries are back. Hosts are silent for up to 75 ms at a time while they start parts. |
+
+- **A second round (seeds 3 and 26).** A query that comes from the lost gateway starts with a reach of 200 m, and many must widen. On one gateway, plans that were placed at 158 or 205 ms were widened only at 348 or 368, many at one instant, and were back at 394.
+  That suggests one long turn of its query thread, which was not confirmed. If the query brought its last reach along, most would need no second round.
+- **A host that is avoided late (seed 19).** Parts were still placed on the dead host from 149 to 294 ms, and rescued at 357. The likely cause is that `HostDelay.outruns` excuses its silence while the twins are themselves late from their starts.
