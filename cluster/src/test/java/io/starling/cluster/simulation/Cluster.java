@@ -13,6 +13,7 @@ import io.starling.cluster.node.Node;
 import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.rescue.Survivors;
 import io.starling.cluster.sim.Machine;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.SimThread;
@@ -215,6 +216,9 @@ final class Cluster {
                 name, new NodeSettings(name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles));
         world.node(name).machineCores(sharesMachines || hosts == 1 ? 1 : 2 * hosts);
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
+        if (seeds.equals(List.of(name))) {
+            Survivors.mark(world.node(name).disk(Address.AGENT)); // No other cluster of one may grow.
+        }
         start(name);
         return name;
     }
