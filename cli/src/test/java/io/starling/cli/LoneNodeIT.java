@@ -3,6 +3,7 @@ package io.starling.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** What a cluster of one node refuses, on real processes. */
@@ -42,5 +43,23 @@ class LoneNodeIT extends EndToEnd {
         starling.run("up --dir cluster");
         starling.run("down --dir cluster");
         starling.run("up --dir cluster");
+    }
+
+    @Test
+    void upStartsItWithoutItsNotesButNotAgainstThem() throws Exception {
+        Path data = folder.resolve("cluster/node-0/data");
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+        starling.run("down --dir cluster");
+        Files.move(folder.resolve("state"), folder.resolve("lost"));
+
+        starling.run("up --dir cluster");
+        starling.run("down --dir cluster");
+
+        Files.move(data, folder.resolve("earlier"));
+        starling.run("up --dir cluster");
+        starling.run("down --dir cluster");
+        Files.move(data, folder.resolve("later"));
+        Files.move(folder.resolve("earlier"), data);
+        assertThat(starling.run("up --dir cluster", 1)).contains("last ran in cluster");
     }
 }

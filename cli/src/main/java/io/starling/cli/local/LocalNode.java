@@ -2,6 +2,7 @@ package io.starling.cli.local;
 
 import com.google.common.collect.Streams;
 import io.starling.cluster.env.Level;
+import io.starling.server.disk.NoteFiles;
 import io.starling.server.disk.OwnerOnly;
 import java.io.File;
 import java.io.IOException;
@@ -48,7 +49,7 @@ record LocalNode(Path folder) {
                 .redirectOutput(folder.resolve("out").toFile());
         builder.environment().putAll(launch.environment());
         builder.environment().remove("STARLING_CLUSTER_ID"); // It is meant for the user's commands.
-        builder.environment().put("XDG_STATE_HOME", stateHome());
+        builder.environment().put(NoteFiles.STATE_HOME, stateHome());
         Process process = builder.start();
         Files.writeString(folder.resolve("pid"), process.pid() + "\n");
         return process;
@@ -63,9 +64,17 @@ record LocalNode(Path folder) {
     }
 
     /** By default, the nodes' notes go away with the cluster's folder. */
-    String stateHome() {
+    private String stateHome() {
         return System.getenv()
-                .getOrDefault("XDG_STATE_HOME", folder.resolveSibling("notes").toString());
+                .getOrDefault(
+                        NoteFiles.STATE_HOME, folder.resolveSibling("notes").toString());
+    }
+
+    /** Whether it would find the note that names its cluster. */
+    boolean hasNote(String cluster, String name) {
+        var notes =
+                NoteFiles.of(stateHome(), cluster, name, data().resolve("agent").toString());
+        return notes.read(ID_PREFIX + notes.owner()).isPresent();
     }
 
     /** The id of the cluster whose member it has been. */

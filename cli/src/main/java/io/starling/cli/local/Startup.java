@@ -5,7 +5,6 @@ import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
 import io.starling.cli.remote.NodeCaller;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +19,6 @@ final class Startup {
     private static final long LIMIT_SECONDS = 90;
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long POLL_MS = 40;
-    private static final String PLACES = "places";
 
     private final Path folder;
     private final Layout layout;
@@ -74,17 +72,6 @@ final class Startup {
             }
         }
         requireAlive();
-        Files.writeString(folder.resolve(PLACES), places());
-    }
-
-    private String places() {
-        return folder + "\n" + LocalNode.of(folder, 0).stateHome() + "\n";
-    }
-
-    /** A node finds its notes by those places. After a move, the cluster's folder vouches for the nodes in it. */
-    private boolean hasMoved() throws IOException {
-        Path file = folder.resolve(PLACES);
-        return Files.exists(file) && !Files.readString(file).equals(places());
     }
 
     /** All the nodes are in this folder. So if none has data, there is no cluster that the seeds could have lost. */
@@ -145,7 +132,8 @@ final class Startup {
         var options =
                 new ArrayList<>(List.of("--name", layout.name(node), "--seeds", String.join(",", layout.seeds())));
         options.addAll(List.of("--cluster", layout.cluster(), "--machine", "node-" + node));
-        if (hasMoved()) {
+        if (!LocalNode.of(folder, node).hasNote(layout.cluster(), layout.name(node))) {
+            // As after a move, or in a new container. The cluster's folder then vouches for the nodes in it.
             LocalNode.of(folder, node).clusterId().ifPresent(id -> options.addAll(List.of("--cluster-id", id)));
         }
         if (node < Layout.MOST_GATEWAYS) {

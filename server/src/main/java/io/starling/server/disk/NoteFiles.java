@@ -14,9 +14,18 @@ import org.slf4j.LoggerFactory;
 
 /** One small file for each note. The folder is made only when the first is written. */
 public record NoteFiles(Path folder, String owner) implements Notes {
-    /** In the user's folder for state, as the XDG Base Directory Specification places it. */
-    public static NoteFiles ofUser(String identity) {
-        Path state = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
+    /** The variable that names the user's folder for state. */
+    public static final String STATE_HOME = "XDG_STATE_HOME";
+
+    /**
+     * An actor's notes, as the XDG Base Directory Specification places them.
+     *
+     * @param stateHome the value of {@link #STATE_HOME} in the node's process
+     * @param place of the actor's folder
+     */
+    public static NoteFiles of(String stateHome, String cluster, String node, String place) {
+        String identity = String.join("\n", cluster, node, place);
+        Path state = Path.of(stateHome);
         if (!state.isAbsolute()) {
             // Java calls the home of an unknown user "?", which must not become a folder beside the data.
             state = Path.of("/").resolve(System.getProperty("user.home")).resolve(".local/state");

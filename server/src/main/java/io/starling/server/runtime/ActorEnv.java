@@ -210,7 +210,11 @@ final class ActorEnv implements Env {
 
     @Override
     public Notes notes() {
-        return NoteFiles.ofUser(String.join("\n", platform.transport.cluster(), self.node(), disk().place()));
+        return NoteFiles.of(
+                System.getenv().getOrDefault(NoteFiles.STATE_HOME, ""),
+                platform.transport.cluster(),
+                self.node(),
+                disk().place());
     }
 
     @Override
