@@ -37,6 +37,13 @@ class ArchitectureTest {
         slices().assignedFrom(new Packages()).should().beFreeOfCycles().check(CLASSES);
     }
 
+    /** A package counts as one with those inside it, or a circle could hide by leaving one and entering another. */
+    @Test
+    void soDoTheOutermostPackagesOfEachModule() {
+        slices().matching("io.starling.cluster.(*)..").should().beFreeOfCycles().check(CLASSES);
+        slices().matching("io.starling.server.(*)..").should().beFreeOfCycles().check(CLASSES);
+    }
+
     @Test
     void soDoTheClientsInternals() {
         slices().matching(CLIENT + ".internal.(**)").should().beFreeOfCycles().check(CLASSES);

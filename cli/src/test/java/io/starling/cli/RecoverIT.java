@@ -15,7 +15,7 @@ import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
 import io.starling.client.Writes;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.starling.cli.backup;
 import io.starling.api.Fields;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
 import java.io.IOException;

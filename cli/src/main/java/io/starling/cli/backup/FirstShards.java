@@ -4,7 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.model.SpacePrefix;
 import java.util.BitSet;
 import java.util.List;

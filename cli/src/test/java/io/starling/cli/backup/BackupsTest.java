@@ -18,7 +18,7 @@ import io.starling.cli.remote.RestoreCommand;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.SpaceRules;
 import java.io.IOException;

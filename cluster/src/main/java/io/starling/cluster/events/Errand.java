@@ -3,7 +3,7 @@ package io.starling.cluster.events;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.LedgerMessage;
 import java.util.Optional;

@@ -2,13 +2,13 @@ package io.starling.cluster.events;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
-import io.starling.cluster.ledger.ShardMap;
-import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.View;

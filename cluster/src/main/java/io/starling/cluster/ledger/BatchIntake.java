@@ -6,7 +6,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.wire.BatchProbe;
 import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Envelope;

@@ -2,12 +2,13 @@ package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Member;
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.table.FollowedIds;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.memory.QueryRoom;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.wire.FollowOrders;
 import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.FollowedId;

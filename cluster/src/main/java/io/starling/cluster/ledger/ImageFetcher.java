@@ -1,11 +1,12 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ImageAsk;
 import io.starling.cluster.wire.ImageChunk;

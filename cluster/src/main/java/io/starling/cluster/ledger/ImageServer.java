@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.rows.BatchLegend;
+import io.starling.cluster.rows.Row;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Step;
 import java.util.ArrayList;

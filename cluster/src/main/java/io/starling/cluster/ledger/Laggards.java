@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Shard;

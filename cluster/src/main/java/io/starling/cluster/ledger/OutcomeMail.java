@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import io.starling.api.v1.FenceResult;
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;

@@ -9,7 +9,7 @@ import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.files.StoredFiles;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.storage.Expected;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.table.Lacks;
+import io.starling.cluster.rows.Row;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.SieveMessage;
 import io.starling.cluster.wire.SieveQuestion;

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.RowDictionary;
+import io.starling.cluster.rows.BatchLegend;
+import io.starling.cluster.rows.RowDictionary;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.BatchOutcome;

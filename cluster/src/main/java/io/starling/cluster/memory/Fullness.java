@@ -1,6 +1,6 @@
 package io.starling.cluster.memory;
 
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package io.starling.cluster.queries;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.View;

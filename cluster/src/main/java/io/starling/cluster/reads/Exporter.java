@@ -1,10 +1,10 @@
 package io.starling.cluster.reads;
 
 import io.starling.api.v1.ExportPart;
+import io.starling.cluster.copies.Mail;
+import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Cut;

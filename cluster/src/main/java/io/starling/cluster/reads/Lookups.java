@@ -2,12 +2,12 @@ package io.starling.cluster.reads;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
+import io.starling.cluster.copies.Mail;
+import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.ShardMap;
-import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
 import io.starling.cluster.wire.LookupResult;

@@ -1,6 +1,8 @@
 package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.parts.PartialEntries;
+import io.starling.cluster.parts.Session;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.RegionMessage;

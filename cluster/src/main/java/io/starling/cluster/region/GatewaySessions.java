@@ -3,6 +3,8 @@ package io.starling.cluster.region;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
+import io.starling.cluster.parts.PartialEntries;
+import io.starling.cluster.parts.Session;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;

@@ -2,6 +2,7 @@ package io.starling.cluster.region;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Query;
+import io.starling.cluster.parts.Install;
 import io.starling.index.RegionIndex;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;

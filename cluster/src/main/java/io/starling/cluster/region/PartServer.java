@@ -1,8 +1,10 @@
 package io.starling.cluster.region;
 
 import io.starling.cluster.cuts.Stage;
+import io.starling.cluster.cuts.Strain;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.wire.RegionMessage;
 import io.starling.index.QueryCost;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import io.starling.cluster.parts.Install;
 import java.util.ArrayDeque;
 
 /** Installs that wait for their turn at a host, packed as they came. */

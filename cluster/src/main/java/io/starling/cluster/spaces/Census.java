@@ -1,9 +1,9 @@
 package io.starling.cluster.spaces;
 
+import io.starling.cluster.copies.Mail;
+import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Cut;

@@ -1,12 +1,12 @@
 package io.starling.cluster.spaces;
 
 import io.starling.api.v1.SpaceList;
+import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Timer;
-import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.wire.Cut;

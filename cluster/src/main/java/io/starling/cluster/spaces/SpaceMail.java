@@ -1,8 +1,8 @@
 package io.starling.cluster.spaces;
 
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.SpaceMessage;
 

@@ -2,7 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.api.Bytes;
 import io.starling.api.Cursor;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.rows.RowResult;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ShardExceptions;
 import java.util.Arrays;

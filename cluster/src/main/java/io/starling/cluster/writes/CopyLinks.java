@@ -2,10 +2,10 @@ package io.starling.cluster.writes;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.wire.BatchProbe;
 import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Envelope;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.spaces.FillingTurns;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.BatchReceipt;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.NodeRoom;
-import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.rows.Handles;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.Limits;
 import java.util.Arrays;

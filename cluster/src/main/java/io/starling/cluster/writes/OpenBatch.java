@@ -2,7 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.api.Cursor;
 import io.starling.api.flow.Window;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.rows.RowResult;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.BatchOutcome;

@@ -1,9 +1,9 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.rows.Handles;
-import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.rows.Handles;
+import io.starling.cluster.rows.Row;
 import io.starling.cluster.wire.CutNotice;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.v1.Outcome;
-import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.rows.GrowthLimit;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowResult;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.tickets.TicketBook;
 import java.util.OptionalLong;

@@ -1,7 +1,7 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

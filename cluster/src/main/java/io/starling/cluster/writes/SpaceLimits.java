@@ -1,8 +1,8 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.tickets.TicketBook;

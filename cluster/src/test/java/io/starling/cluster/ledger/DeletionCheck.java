@@ -57,6 +57,7 @@ public final class DeletionCheck {
     public DeletionCheck(World world, Supplier<List<String>> nodes) {
         this.world = world;
         this.nodes = nodes;
+        world.isRenamedForReuse = file -> LedgerFiles.segmentNumber(file) >= 0;
     }
 
     /** Takes a committed step, which no ledger node need have synced yet. */

@@ -8,7 +8,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.LedgerFiles;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;

@@ -10,7 +10,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.SegmentWriter;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.LogRecord;

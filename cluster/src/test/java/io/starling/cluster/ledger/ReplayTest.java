@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.SegmentWriter;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;

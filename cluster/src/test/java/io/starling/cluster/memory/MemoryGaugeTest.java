@@ -2,7 +2,7 @@ package io.starling.cluster.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.RegionReport;

@@ -17,7 +17,7 @@ import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.ShardFate;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;

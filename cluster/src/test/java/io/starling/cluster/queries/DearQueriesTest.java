@@ -5,8 +5,8 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.DearQuery;
-import io.starling.cluster.region.PartialEntries;
-import io.starling.cluster.region.PartialEntries.Kind;
+import io.starling.cluster.parts.PartialEntries;
+import io.starling.cluster.parts.PartialEntries.Kind;
 import io.starling.cluster.wire.EntryBatch;
 import java.util.EnumSet;
 import java.util.Set;

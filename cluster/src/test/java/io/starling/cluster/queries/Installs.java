@@ -1,7 +1,7 @@
 package io.starling.cluster.queries;
 
-import io.starling.cluster.region.Install;
-import io.starling.cluster.region.SessionBuffer;
+import io.starling.cluster.parts.Install;
+import io.starling.cluster.parts.SessionBuffer;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
-import io.starling.cluster.region.PartialEntries;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.wire.Envelope;
 import org.junit.jupiter.api.Test;
 

@@ -9,6 +9,8 @@ import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.links.Flow;
 import io.starling.cluster.links.Flows;
+import io.starling.cluster.parts.PartialEntries;
+import io.starling.cluster.parts.Session;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;

@@ -1,7 +1,6 @@
 package io.starling.cluster.sim;
 
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.ledger.files.LedgerFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +26,7 @@ public final class SimDisk implements Disk {
     private final LongSupplier capacity;
     private final LongSupplier used;
     private final Consumer<String> beforeRemoval;
+    private final Consumer<String> beforeRename;
     long written;
     private long syncs;
     private int powerFailsAtSync;
@@ -35,13 +35,19 @@ public final class SimDisk implements Disk {
 
     /** A disk that belongs to no node. */
     public SimDisk() {
-        this(() -> false, () -> 0, () -> 0, name -> {});
+        this(() -> false, () -> 0, () -> 0, name -> {}, name -> {});
     }
 
-    SimDisk(BooleanSupplier full, LongSupplier capacity, LongSupplier used, Consumer<String> beforeRemoval) {
+    SimDisk(
+            BooleanSupplier full,
+            LongSupplier capacity,
+            LongSupplier used,
+            Consumer<String> beforeRemoval,
+            Consumer<String> beforeRename) {
         this.capacity = capacity;
         this.used = used;
         this.beforeRemoval = beforeRemoval;
+        this.beforeRename = beforeRename;
         this.full = full;
     }
 
@@ -72,9 +78,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public void rename(String from, String to) {
-        if (LedgerFiles.segmentNumber(from) >= 0) {
-            beforeRemoval.accept(from); // It is about to be written over.
-        }
+        beforeRename.accept(from);
         SimFile file = files.remove(from);
         if (file == null) {
             throw new UncheckedIOException(new IOException("No such file: " + from));
@@ -140,7 +144,7 @@ public final class SimDisk implements Disk {
     }
 
     SimDisk copy() {
-        var copy = new SimDisk(full, capacity, used, beforeRemoval);
+        var copy = new SimDisk(full, capacity, used, beforeRemoval, beforeRename);
         files.forEach((name, file) -> {
             SimFile twin = (SimFile) copy.open(name);
             twin.cached = file.cached.copy();

@@ -315,7 +315,12 @@ public final class SimNode implements Platform {
                         () -> diskFull || diskUsedUp.getAsBoolean(),
                         () -> shownDiskBytes,
                         this::usedBytes,
-                        file -> world.beforeRemoval.accept(this, file)));
+                        file -> world.beforeRemoval.accept(this, file),
+                        file -> {
+                            if (world.isRenamedForReuse.test(file)) {
+                                world.beforeRemoval.accept(this, file);
+                            }
+                        }));
     }
 
     /** The disk is full while the node's files have this many bytes. */

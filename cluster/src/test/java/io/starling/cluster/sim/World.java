@@ -28,6 +28,9 @@ public final class World {
     /** Gets each file that a node is about to delete or write over. */
     public BiConsumer<SimNode, String> beforeRemoval = (node, file) -> {};
 
+    /** The files that are renamed only to be written over, which counts as their removal. */
+    public Predicate<String> isRenamedForReuse = file -> false;
+
     /** An exception that stopped a node. */
     public record Stop(String node, long atNanos, Throwable cause) {}
 

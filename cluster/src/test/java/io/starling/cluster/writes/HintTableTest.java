@@ -3,7 +3,7 @@ package io.starling.cluster.writes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.NodeRoom;
-import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.rows.Handles;
 import io.starling.cluster.shards.Shards;
 import java.util.HashMap;
 import java.util.Map;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
-import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.port.Turn;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.rows.BatchLegend;
 import io.starling.cluster.wire.CutNotice;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.starling.cluster.ledger.events;
 
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.fences.Spill;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.events;
 
 import com.google.common.collect.Iterables;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.storage.Expected;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.EventRecord;

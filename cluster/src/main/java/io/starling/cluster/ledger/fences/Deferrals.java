@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.fences;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.wire.DeferredChange;
 import io.starling.cluster.wire.FencePage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;

@@ -10,6 +10,7 @@ import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
 import io.starling.cluster.ledger.catalog.Lookahead;
+import io.starling.cluster.shards.Ordinals;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;

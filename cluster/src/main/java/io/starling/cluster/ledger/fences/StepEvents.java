@@ -5,7 +5,7 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceEvent.Kind;
 import io.starling.api.v1.FenceEvent.Reason;
 import io.starling.cluster.ledger.catalog.Edition;
-import io.starling.cluster.ledger.rows.StreamHash;
+import io.starling.cluster.rows.StreamHash;
 import io.starling.cluster.wire.EventList;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;

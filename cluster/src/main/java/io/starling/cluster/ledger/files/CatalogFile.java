@@ -5,7 +5,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.storage.Expected;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.CatalogHead;

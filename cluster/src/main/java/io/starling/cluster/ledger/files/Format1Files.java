@@ -2,10 +2,10 @@ package io.starling.cluster.ledger.files;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Format1Table;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Format1Adopted;
 import io.starling.cluster.wire.Format1CheckpointHead;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.files;
 
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.model.Invariant;
 import java.util.Locale;
 

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.files;
 
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;

@@ -10,9 +10,9 @@ import io.starling.api.rows.RunReader;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.rows.BatchLegend;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowRule;
 import io.starling.model.ClockGap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.Fields;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.model.IndexBytes;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

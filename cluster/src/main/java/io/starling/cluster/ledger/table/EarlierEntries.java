@@ -2,10 +2,10 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Cursor;
-import io.starling.cluster.ledger.rows.EarlierRows;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowDictionary;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.rows.EarlierRows;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowDictionary;
+import io.starling.cluster.rows.RowResult;
 
 /** Applies the entries of formats 2 to 4, which a log holds only until the first checkpoints after an upgrade. */
 final class EarlierEntries {

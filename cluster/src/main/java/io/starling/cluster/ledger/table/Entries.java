@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.DiskFormat;
-import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.RowDictionary;
+import io.starling.cluster.rows.BatchLegend;
+import io.starling.cluster.rows.DiskFormat;
+import io.starling.cluster.rows.GrowthLimit;
+import io.starling.cluster.rows.RowDictionary;
 import io.starling.cluster.wire.ShardExceptions;
 import org.jspecify.annotations.Nullable;
 

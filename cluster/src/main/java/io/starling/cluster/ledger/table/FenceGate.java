@@ -4,10 +4,10 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.fences.TableFences;
-import io.starling.cluster.ledger.rows.EarlierRows;
-import io.starling.cluster.ledger.rows.IdBytes;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.rows.EarlierRows;
+import io.starling.cluster.rows.IdBytes;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowResult;
 
 /** Keeps out the rows whose fences the step has no time for, or whose visits the table has no memory for. */
 final class FenceGate {

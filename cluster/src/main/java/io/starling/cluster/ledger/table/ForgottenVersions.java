@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.rows.GrowthLimit;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowRule;
 
 /**
  * Decides whether a table has room for what a row would add. Only the log decides, so every copy agrees.

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.IdBytes;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.rows.IdBytes;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowRule;
 import io.starling.cluster.wire.ImageForgotten;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;

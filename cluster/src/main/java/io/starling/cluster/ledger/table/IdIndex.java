@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.IdBytes;
-import io.starling.cluster.ledger.rows.SecretHash;
+import io.starling.cluster.rows.IdBytes;
+import io.starling.cluster.rows.SecretHash;
 import java.util.Arrays;
 
 /**

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.rows.FieldSet;
-import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.table.Versions.Part;
+import io.starling.cluster.rows.Row;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;

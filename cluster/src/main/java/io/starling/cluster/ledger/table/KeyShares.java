@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import java.util.Arrays;
 
 /**

@@ -8,7 +8,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.cluster.wire.LabelRecord.Drops;
 import io.starling.model.Limits;

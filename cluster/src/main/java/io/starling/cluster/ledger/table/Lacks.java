@@ -2,7 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.rows.Row;
 
 /** Judges a write that failed on its way to a table. It changes nothing. */
 public final class Lacks {

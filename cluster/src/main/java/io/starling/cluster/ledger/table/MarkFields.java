@@ -5,7 +5,7 @@ import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.model.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.ImageClaims;
 import io.starling.cluster.wire.Step;

@@ -9,7 +9,7 @@ import io.starling.api.rows.RunReader;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.model.SpacePrefix;
 import java.util.stream.IntStream;
 

@@ -2,7 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.Mark;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -2,11 +2,11 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowResult;
-import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.table.UsedVersions.Use;
 import io.starling.cluster.ledger.table.Versions.Part;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowResult;
+import io.starling.cluster.rows.RowRule;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;

@@ -6,8 +6,8 @@ import io.starling.api.v1.StoredObjectOrBuilder;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.fences.Testimony;
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowRule;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one object of a backup back, from level 6 on. */

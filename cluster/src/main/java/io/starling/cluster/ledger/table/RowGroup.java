@@ -6,9 +6,9 @@ import static io.starling.api.rows.Sheet.textStart;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
-import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.Handles;
-import io.starling.cluster.ledger.rows.SecretHash;
+import io.starling.cluster.rows.BatchLegend;
+import io.starling.cluster.rows.Handles;
+import io.starling.cluster.rows.SecretHash;
 
 /** The rows of a few entries, and the slots that they are likely to be for. */
 final class RowGroup {

@@ -4,7 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.starling.api.Fields;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.fences.FenceImage;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.wire.LabelRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;

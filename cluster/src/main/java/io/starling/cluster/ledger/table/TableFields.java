@@ -5,8 +5,8 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.ledger.rows.IdBytes;
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.IdBytes;
+import io.starling.cluster.rows.Malformed;
 import io.starling.model.Limits;
 import it.unimi.dsi.fastutil.HashCommon;
 

@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.wire.ImagePage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 

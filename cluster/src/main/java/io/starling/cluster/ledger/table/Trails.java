@@ -1,6 +1,6 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.wire.ImagePage;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.rows.Row;
+import io.starling.cluster.rows.RowRule;
 import io.starling.cluster.wire.ImageHead;
 import java.util.Map;
 import java.util.TreeMap;

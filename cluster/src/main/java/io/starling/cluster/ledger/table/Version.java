@@ -2,7 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVersion;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.rows.Row;
 
 /** Where a report or removal stands in the order that its sender gave it. */
 record Version(long epoch, long seq) {

@@ -1,7 +1,7 @@
 package io.starling.cluster.queries.follows;
 
+import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.wire.FollowOrders;
 import io.starling.cluster.wire.FollowedId;
 import io.starling.cluster.wire.LedgerMessage;

@@ -2,7 +2,7 @@ package io.starling.cluster.queries.follows;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Member;
-import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.rows.IdBytes;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.hosts;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.timeline.Timeline;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.function.DoubleConsumer;

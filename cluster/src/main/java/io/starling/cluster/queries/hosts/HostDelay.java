@@ -3,6 +3,8 @@ package io.starling.cluster.queries.hosts;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Silences;
+import io.starling.cluster.timeline.Reported;
+import io.starling.cluster.timeline.Timeline;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 

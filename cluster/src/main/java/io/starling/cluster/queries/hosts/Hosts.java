@@ -5,6 +5,7 @@ import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.Region;

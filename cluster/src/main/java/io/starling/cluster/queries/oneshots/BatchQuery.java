@@ -2,9 +2,9 @@ package io.starling.cluster.queries.oneshots;
 
 import io.starling.api.ChangeReader;
 import io.starling.cluster.port.Answers;
-import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.timeline.Reported;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

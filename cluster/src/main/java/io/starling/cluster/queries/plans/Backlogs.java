@@ -1,7 +1,7 @@
 package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.region.PartialEntries;
+import io.starling.cluster.parts.PartialEntries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -2,7 +2,7 @@ package io.starling.cluster.queries.plans;
 
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
-import io.starling.cluster.region.PartialEntries;
+import io.starling.cluster.parts.PartialEntries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

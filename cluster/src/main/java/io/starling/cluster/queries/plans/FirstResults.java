@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.cluster.region.PartialEntries;
+import io.starling.cluster.parts.PartialEntries;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 
 /**

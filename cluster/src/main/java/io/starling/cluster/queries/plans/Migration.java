@@ -2,12 +2,12 @@ package io.starling.cluster.queries.plans;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.cuts.Strain;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
-import io.starling.cluster.region.Strain;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

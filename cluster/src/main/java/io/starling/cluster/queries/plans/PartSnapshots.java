@@ -3,7 +3,7 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.cluster.queries.hosts.HostLink;
-import io.starling.cluster.queries.hosts.Reported;
+import io.starling.cluster.timeline.Reported;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

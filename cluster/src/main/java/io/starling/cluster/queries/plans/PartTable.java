@@ -1,8 +1,8 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.cluster.parts.PartIds;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.queries.hosts.Route;
-import io.starling.cluster.region.PartIds;
-import io.starling.cluster.region.PartialEntries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;

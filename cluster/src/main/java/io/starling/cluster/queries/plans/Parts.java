@@ -4,9 +4,9 @@ import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.parts.Install;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
-import io.starling.cluster.region.Install;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Polygons;
 import java.util.List;

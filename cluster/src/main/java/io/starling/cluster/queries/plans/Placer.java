@@ -3,13 +3,13 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.parts.PartIds;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.RegionMap;
 import io.starling.cluster.queries.hosts.Route;
-import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.hosts.Twins;
-import io.starling.cluster.region.PartIds;
+import io.starling.cluster.timeline.Timeline;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.starling.cluster.queries.plans;
 
 import io.starling.cluster.queries.hosts.HostLink;
-import io.starling.cluster.queries.hosts.Reported;
+import io.starling.cluster.timeline.Reported;
 import io.starling.model.Invariant;
 import io.starling.model.geo.Box;
 import java.util.function.Predicate;

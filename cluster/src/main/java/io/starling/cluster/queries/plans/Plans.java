@@ -4,15 +4,15 @@ import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GatewayStatus;
+import io.starling.cluster.cuts.Strain;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.queries.follows.Follows;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
-import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.hosts.Twins;
-import io.starling.cluster.region.PartialEntries;
-import io.starling.cluster.region.Strain;
+import io.starling.cluster.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -1,8 +1,8 @@
 package io.starling.cluster.queries.plans;
 
 import io.starling.cluster.queries.hosts.RegionMap;
-import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.hosts.Twins;
+import io.starling.cluster.timeline.Reported;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.hosts.Reported;
+import io.starling.cluster.timeline.Reported;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;

@@ -6,7 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Progress;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Freshness;
-import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.timeline.Timeline;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.BitSet;

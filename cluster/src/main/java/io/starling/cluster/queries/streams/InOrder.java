@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Progress;
 import io.starling.cluster.env.Freshness;
-import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.model.Invariant;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -6,7 +6,7 @@ import io.starling.api.v1.Receipt;
 import io.starling.api.v1.WatchFrame;
 import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.port.QueryPort.Subscriber;
-import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.timeline.Reported;
 import io.starling.model.SpacePrefix;
 
 /** One name in a stream. A watch that replaces the query changes this object and keeps its number. */

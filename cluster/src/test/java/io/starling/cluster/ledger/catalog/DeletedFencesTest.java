@@ -7,7 +7,7 @@ import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.Step;

@@ -15,7 +15,7 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.fences.TableFences;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.simulation.FenceInputs;
 import io.starling.cluster.simulation.FenceOracle;

@@ -5,7 +5,7 @@ import io.starling.api.v1.Ring;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.Step;

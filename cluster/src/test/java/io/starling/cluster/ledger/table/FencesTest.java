@@ -11,7 +11,7 @@ import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.fences.TableFences;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;

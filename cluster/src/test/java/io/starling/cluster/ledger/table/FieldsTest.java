@@ -14,7 +14,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.simulation.FieldInputs;
 import io.starling.cluster.simulation.PlainFields;
 import io.starling.model.Limits;

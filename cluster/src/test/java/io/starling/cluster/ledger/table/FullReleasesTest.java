@@ -6,7 +6,7 @@ import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

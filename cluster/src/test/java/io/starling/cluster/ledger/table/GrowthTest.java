@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.wire.TableSize;
 import io.starling.model.IndexBytes;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package io.starling.cluster.ledger.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
-import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.rows.GrowthLimit;
+import io.starling.cluster.rows.Row;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -11,7 +11,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.rows.GrowthLimit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.rows.Row;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -11,7 +11,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.LoneCopy;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.rows.RowResult;
 import io.starling.cluster.wire.CatalogHead;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.ShardExceptions;

@@ -7,7 +7,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.feed.ShardWatcher.Contents;
-import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.rows.RowWriter;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import java.lang.management.ManagementFactory;

@@ -10,6 +10,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.starling.cluster.queries.streams;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.cluster.queries.hosts.Reported;
+import io.starling.cluster.timeline.Reported;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
