@@ -8,7 +8,20 @@
     <version>0.8.0</version>
   </parent>
   <artifactId>starling-cluster</artifactId>
-  <description>The protocols: sequencer, ledger, feeds, region hosts and gateways.</description>
+  <packaging>pom</packaging>
+  <description>The protocols, with a module for each stage.</description>
+
+  <modules>
+    <module>base</module>
+    <module>writes</module>
+    <module>feed</module>
+    <module>ledger</module>
+    <module>regions</module>
+    <module>queries</module>
+    <module>control</module>
+    <module>node</module>
+    <module>simulation</module>
+  </modules>
 
   <properties>
     <tests.inThreads>true</tests.inThreads>
@@ -18,49 +31,27 @@
     <jvm>${simulations.jvm}</jvm>
   </properties>
 
-  <dependencies>
-    <dependency>
-      <groupId>io.starling</groupId>
-      <artifactId>starling-index</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.starling</groupId>
-      <artifactId>starling-client</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.starling</groupId>
-      <artifactId>starling-verify</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-      <scope>test</scope>
-    </dependency>
-  </dependencies>
-
   <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <!-- Otherwise the class of a message that has been deleted stays, and breaks the next build. -->
-          <incrementalCompilation>false</incrementalCompilation>
-          <cleanOutputDirectories>true</cleanOutputDirectories>
-          <importPaths>
-            <importPath>${project.basedir}/../api/src/main/protobuf</importPath>
-          </importPaths>
-        </configuration>
-      </plugin>
-    </plugins>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-jar-plugin</artifactId>
+          <executions>
+            <!-- A module whose test classes serve later modules gives this a phase. -->
+            <execution>
+              <id>shared-tests</id>
+              <phase>none</phase>
+              <goals>
+                <goal>test-jar</goal>
+              </goals>
+              <configuration>
+                <!-- Maven looks for this jar even when it builds no tests. -->
+                <skip>false</skip>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
   </build>
 </project>

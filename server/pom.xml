@@ -18,8 +18,16 @@
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>
-      <artifactId>starling-cluster</artifactId>
+      <artifactId>starling-node</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <!-- Only for the order: the simulations use every core, and would starve these tests on the real clock. -->
+    <dependency>
+      <groupId>io.starling</groupId>
+      <artifactId>starling-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.grpc</groupId>
