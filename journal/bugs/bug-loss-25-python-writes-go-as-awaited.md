@@ -16,3 +16,6 @@ Later calls wait up to 10 ms for one to start, because `gather` and `wait_for` t
 **Cost.** A `write` that is never awaited is now sent, unless its coroutine is closed or cancelled first. A spare claim delays the calls behind it once, by 10 ms.
 
 **Tests.** In `test_backlog.py`, `test_writes_keep_their_order_however_they_are_awaited` and the four after it.
+
+The independent test of clients and connectors, run by a model, read that `Calls` looked at its first call and only then took it off the queue. A thread that put an earlier call there in between had that one dropped, and waited for ever. No real run showed it.
+The call is now taken off first. `test_an_earlier_call_that_another_thread_adds_late_is_not_lost` scripts that order.

@@ -2,6 +2,7 @@
 import asyncio
 import functools
 import inspect
+import itertools
 import json
 import math
 import time
@@ -10,6 +11,7 @@ from unittest import mock
 
 from aiohttp import test_utils, web
 from starling_client import Starling, StarlingError
+from starling_client.calls import Call
 from starling_client.route import Route
 
 
@@ -245,6 +247,20 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         loop = asyncio.get_running_loop()
         await asyncio.to_thread(write_all)
         self.assertEqual([write["seq"] for write in self.sent], list(range(40)))
+
+    async def test_an_earlier_call_that_another_thread_adds_late_is_not_lost(self):
+        def add_meanwhile(call):
+            if not late:
+                late.append(self.starling.write([report("car")]))
+            return is_over(call)
+
+        late, is_over = [], Call.is_over
+        self.starling._calls._numbers = itertools.chain([1, 0], itertools.count(2))
+        with mock.patch.object(Call, "is_over", add_meanwhile):
+            self.starling.claim("van", "claimed", "ride", 600).close()
+            await asyncio.sleep(0)
+        await asyncio.wait_for(late[0], 20)
+        self.assertEqual(self.sent, [report("car")])
 
     async def test_a_write_that_is_withdrawn_counts_for_nothing_wherever_it_is(self):
         sent = asyncio.create_task(self.starling.write([report("slow")]))

@@ -94,13 +94,13 @@ class Calls:
         """Passes over the lazy calls up to that number that have not started."""
         self._is_due = False
         while self._waiting:
-            _, call = self._waiting[0]
+            _, call = heapq.heappop(self._waiting)  # Another thread may put an earlier one first at any time.
             is_spare = call.latest is not None and call.unstarted is not None and not call.is_over()
             if is_spare and call.number > patience_ends_at:
+                heapq.heappush(self._waiting, (call.number, call))
                 self._timer = self._timer or asyncio.get_running_loop().call_later(
                     START_SECONDS, self._end_patience, next(self._numbers))
                 return
-            heapq.heappop(self._waiting)
             if is_spare:
                 call.is_passed, call.unstarted = True, None
             elif not call.is_over():
