@@ -6,6 +6,8 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.model.BadInput;
 import io.starling.server.api.json.ByteBuilder;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
@@ -98,9 +100,18 @@ public final class Webhook implements Sink {
     public void deliver(List<FenceEvent> events) throws IOException {
         var body = new ByteBuilder();
         events.forEach(event -> Sink.addLine(event, body));
-        int status = post(body);
+        int status;
+        try {
+            status = post(body);
+        } catch (IOException failure) {
+            // A server may close without reading a body that is too long. Its 413 is then lost with the connection.
+            if (failure.getCause() instanceof SocketException broken && !(broken instanceof ConnectException)) {
+                halve(events);
+            }
+            throw failure;
+        }
         if (status == HttpStatus.SC_REQUEST_TOO_LONG) {
-            mostEvents = Math.max(1, events.size() / 2);
+            halve(events);
             throw new IOException("the webhook answered with status 413, so " + body.size() + " bytes are too many");
         } else if (status / 100 != 2) {
             throw new IOException("the webhook answered with status " + status);
@@ -117,6 +128,10 @@ public final class Webhook implements Sink {
     @Override
     public void close() {
         client.close(CloseMode.IMMEDIATE);
+    }
+
+    private void halve(List<FenceEvent> tooMany) {
+        mostEvents = Math.max(1, tooMany.size() / 2);
     }
 
     /** An answer's status counts even if its body cannot be read. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.starling.api.v1.FenceEvent;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
@@ -76,6 +78,28 @@ class WebhookTest {
         assertThat(taken)
                 .map(line -> line.replaceAll(".*\"id\":\"([0-9]+)\".*", "$1"))
                 .isEqualTo(events.stream().map(FenceEvent::getId).toList());
+    }
+
+    @Test
+    void theyShrinkTooIfItResetsTheConnectionButNotIfItIsDown() throws Exception {
+        List<FenceEvent> events = Collections.nCopies(1000, EVENTS.get(0));
+        var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var reset = new FutureTask<>(() -> {
+            try (server;
+                    Socket socket = server.accept()) {
+                socket.setSoLinger(true, 0);
+                return socket.getInputStream().read();
+            }
+        });
+        try (var webhook = new Webhook(URI.create("http://127.0.0.1:" + server.getLocalPort()), List.of())) {
+            new Thread(reset).start();
+            assertThatThrownBy(() -> webhook.deliver(events)).isInstanceOf(IOException.class);
+            assertThat(webhook.mostAtOnce()).isEqualTo(500);
+
+            reset.get();
+            assertThatThrownBy(() -> webhook.deliver(events.subList(0, 500))).hasMessageContaining("refused");
+            assertThat(webhook.mostAtOnce()).isEqualTo(500);
+        }
     }
 
     @Test
