@@ -32,10 +32,12 @@ If all senders are orderly, no record's first arrival follows that of a later on
 
 No step reads a timestamp or waits for a span of time. The group reads the sorted records a second time, so gaps, bad records and commits keep their one path.
 
-## What it assumes
+## What it assumed
+
+An independent test lost events under both of these. [740](740-ingest-asks-all-brokers-and-checks-all-keys.md) has what replaced them.
 
 - **A leader knows of a growth before it takes a record that was sent for it.** Brokers learn separately, so one that lags could miss it. Stopping `ingest` before the growth needs no such assumption, and the manual says to.
-- **A producer that is behind at a group's first start has left records.** If the topic is empty, or that producer has no recent records, the topic equals one that never grew. With a handful of keys, another partitioner may also fit by chance. `SettlingTest.aNewGroupCannotSeeAProducerWithoutRecords` shows the limit.
+- **A producer that is behind at a group's first start has left records.** If the topic is empty, or that producer has no recent records, the topic equals one that never grew. With a handful of keys, another partitioner may also fit by chance.
 
 ## Options that lost
 

@@ -76,3 +76,5 @@ The independent test of connectors, run by a model, lost half of all visits behi
 `ingest` now stops at a growth, and sorts the backlog on the operator's word. [730](../730-ingest-stops-when-a-topic-grows.md) has the rule, its proof and the options that lost.
 
 **Tests.** `SettlingTest`, `SortedWritesTest`, `ReaderTest.aRecordThatCameAfterAGrowthIsNotGivenOutThoughOnlyItsLeaderKnowsYet` and `IngestTopicsIT`. `TimeOrderTest` went with its classes.
+
+The independent test of that rule, run by a model, lost events behind a producer that was silent at a group's first start, and behind a leader that had not heard of a growth. [740](../740-ingest-asks-all-brokers-and-checks-all-keys.md) has the causes, the fixes and their tests.

@@ -53,10 +53,14 @@ class Batches {
         Map<TopicPartition, List<Batch>> found = new HashMap<>();
         var throttled = new AtomicBoolean(true);
         for (int tries = 0; tries < MOST_TRIES && found.isEmpty() && throttled.getAndSet(false); tries++) {
-            links.askAll(leaders.byLeader(offsets::containsKey), terms -> toFetch(terms, offsets), (terms, answer) -> {
-                take(terms, answer, found);
-                throttled.compareAndSet(false, answer.throttleTimeMs() > 0);
-            });
+            links.askAll(
+                    leaders.byLeader(offsets::containsKey),
+                    any -> true,
+                    terms -> toFetch(terms, offsets),
+                    (terms, answer) -> {
+                        take(terms, answer, found);
+                        throttled.compareAndSet(false, answer.throttleTimeMs() > 0);
+                    });
         }
         if (found.isEmpty()) {
             throw links.backOff("They do not say why " + offsets.keySet() + " lack some offsets");

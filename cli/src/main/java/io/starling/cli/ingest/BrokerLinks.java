@@ -3,10 +3,13 @@ package io.starling.cli.ingest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
@@ -29,7 +32,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * Asks a broker of the caller's choice, which Kafka's public clients cannot. So it uses the client beneath them, whose
  * interface may change with Kafka's version. One thread uses it.
  */
-final class BrokerLinks implements AutoCloseable {
+class BrokerLinks implements AutoCloseable {
     /** That keeps the pace of the {@link Canvass} up to a round trip of 200 ms. */
     private static final int QUESTIONS_AT_ONCE = 6;
 
@@ -81,20 +84,26 @@ final class BrokerLinks implements AutoCloseable {
         return true;
     }
 
-    /** Asks each broker about its subject, and returns once all have answered or its patience is over. */
+    /**
+     * Asks each broker about its subject, and returns once all have answered or its patience is over.
+     *
+     * @param needed says which of them are waited for even while their links are down
+     */
     <T> void askAll(
             Map<Node, T> subjects,
+            Predicate<Node> needed,
             Function<T, AbstractRequest.Builder<?>> toQuestion,
             BiConsumer<T, AbstractResponse> onAnswer) {
         Map<Node, T> unasked = new HashMap<>(subjects);
-        int[] awaited = {subjects.size()};
+        Set<Node> awaited = new HashSet<>(subjects.keySet());
         long deadline = System.nanoTime() + MILLISECONDS.toNanos(Topics.PATIENCE_MS);
         listen(0); // It notices the links that have been closed since the last call.
-        while (awaited[0] > 0 && System.nanoTime() - deadline < 0) {
+        while (awaited.stream().anyMatch(each -> needed.test(each) || !network.connectionFailed(each))
+                && System.nanoTime() - deadline < 0) {
             unasked.entrySet()
                     .removeIf(each -> ask(each.getKey(), toQuestion.apply(each.getValue()), answer -> {
                         onAnswer.accept(each.getValue(), answer);
-                        awaited[0]--;
+                        awaited.remove(each.getKey());
                     }));
             listen(10);
         }

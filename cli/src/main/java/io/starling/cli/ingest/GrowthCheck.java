@@ -10,11 +10,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Lets a record pass only once its leader, asked after the record was there, has known of no added partition. So no span
+ * Lets a record pass only once the brokers, asked after the record was there, have known of no added partition. So no span
  * of time is trusted. One answer covers a whole backlog. One thread uses it.
  */
 final class GrowthCheck {
-    /** Asks the leaders of these partitions now. */
+    /** Asks now. The leaders of these partitions are among those who answer. */
     interface Witnesses {
         List<Layout> layoutsAt(Set<TopicPartition> partitions);
     }

@@ -64,6 +64,10 @@ final class Leaders {
         return brokers.values();
     }
 
+    synchronized List<Node> answering() {
+        return views.values().stream().map(View::broker).toList();
+    }
+
     synchronized @Nullable Detour detour() {
         return detour;
     }

@@ -140,6 +140,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             widths.check(layout);
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
                 growth.check(records.nextOffsets());
+                widths.checkKeys(records, layout);
                 stopAtDeleted(records);
                 return giveOut(records);
             }

@@ -7,11 +7,9 @@ import io.starling.cli.ingest.Topics.Layout;
 import io.starling.model.BadInput;
 import java.io.IOException;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
@@ -32,6 +30,9 @@ final class Settling {
 
     /** So many records before a partition's end show how the producers work, also to a group that starts at the end. */
     private static final int RECENT_RECORDS = 10_000;
+
+    /** The group has checked those that it has read, so they only need to show which partitioner it was. */
+    private static final int RECENT_AT_A_RESTART = 100;
 
     private final Topics topics;
     private final StoredOffsets stored;
@@ -71,18 +72,17 @@ final class Settling {
             if (promised.getOrDefault(topic, width) != width) {
                 throw refusal(layout, topic, "not the " + promised.get(topic) + " that --partitions gives");
             }
-            if (width == 1 || (!known.isEmpty() && known.stream().allMatch(each -> Widths.namedIn(each) == width))) {
+            boolean hasBegun = !known.isEmpty() && known.stream().allMatch(each -> Widths.namedIn(each) == width);
+            if (width == 1 || (hasBegun && known.stream().allMatch(Widths::isVouched))) {
                 continue;
             }
             if (promised.containsKey(topic)) {
                 applyInOrder(layout, topic, widths);
             } else if (known.stream().anyMatch(each -> showsFewer(each, width))) {
                 throw refusal(layout, topic, "which is more than this group has known");
-            } else if (!areKeysInPlace(layout, topic)) {
-                throw refusal(
-                        layout,
-                        topic,
-                        "but its keys are not where a usual producer would put them, so it may have had fewer");
+            } else {
+                int recent = hasBegun ? RECENT_AT_A_RESTART : RECENT_RECORDS;
+                widths.unvouched().put(layout.ids().get(topic), checkKeys(layout, topic, recent));
             }
         }
         return widths;
@@ -95,20 +95,24 @@ final class Settling {
         return earlier > 0 && earlier < width;
     }
 
-    /** Kafka does not tell whether a topic grew before the group began, but a record that was sent for fewer does. */
-    private boolean areKeysInPlace(Layout layout, String topic) throws IOException {
+    /** The reader could not do so for a backlog, since it takes one partition's later records before another's earlier. */
+    private KeyPlaces checkKeys(Layout layout, String topic, int recent) throws IOException {
         Map<TopicPartition, Long> from = startsOf(layout, topic);
         Map<TopicPartition, Long> ends = topics.replicatedEnds(from.keySet());
-        ends.forEach((partition, end) -> from.merge(partition, end - RECENT_RECORDS, Math::min));
+        ends.forEach((partition, end) -> from.merge(partition, end - recent, Math::min));
         topics.offsets(from.keySet(), OffsetSpec.earliest())
                 .forEach((partition, oldest) -> from.merge(partition, oldest, Math::max));
-        int width = layout.width(topic);
-        Set<Partitioner> fitting = EnumSet.allOf(Partitioner.class);
-        return stretches.visit(from, ends, IsolationLevel.READ_UNCOMMITTED, record -> {
-            fitting.removeIf(
-                    each -> record.key() != null && each.partitionOf(record.key(), width) != record.partition());
-            return !fitting.isEmpty();
+        var keys = new KeyPlaces(layout.width(topic));
+        stretches.visit(from, ends, IsolationLevel.READ_UNCOMMITTED, record -> {
+            if (!keys.explain(record)) {
+                throw refusal(
+                        layout,
+                        topic,
+                        "but may have had fewer, since no usual producer would put its keys where they are, as at offset %d of partition %d"
+                                .formatted(record.offset(), record.partition()));
+            }
         });
+        return keys;
     }
 
     private void applyInOrder(Layout layout, String topic, Widths widths) throws IOException {
@@ -122,7 +126,6 @@ final class Settling {
                 } catch (BadInput setAsideLater) {
                     // The group reads it again.
                 }
-                return true;
             });
             widths.check(topics.layout());
             apply.accept(sorted.inOrder());
@@ -139,7 +142,7 @@ final class Settling {
         int width = layout.width(topic);
         return new IllegalStateException(
                 ("The topic %s has %d partitions, %s. An object's records may then be in several,"
-                                + " and reading on would lose fence events. Nothing is lost so far. Make sure that every producer"
+                                + " and reading on would lose fence events. Make sure that every producer"
                                 + " knows of all %d, as after a restart, and that Kafka has confirmed what they sent before."
                                 + " Then start this again with `--partitions %s=%d`.")
                         .formatted(topic, width, why, width, topic, width));

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -37,17 +36,16 @@ final class Stretches {
         this.heed = heed;
     }
 
-    /** Returns false as soon as the visitor does. */
-    boolean visit(
+    void visit(
             Map<TopicPartition, Long> starts,
             Map<TopicPartition, Long> ends,
             IsolationLevel isolation,
-            Predicate<ConsumerRecord<byte[], byte[]>> visitor)
+            java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> visitor)
             throws IOException {
         Map<TopicPartition, Long> open = new HashMap<>(
                 Maps.filterEntries(ends, end -> Objects.requireNonNull(starts.get(end.getKey())) < end.getValue()));
         if (open.isEmpty()) {
-            return true;
+            return;
         }
         var keys = new PollBudget();
         var values = new PollBudget();
@@ -61,11 +59,9 @@ final class Stretches {
                 ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
                 for (TopicPartition partition : records.partitions()) {
                     long end = open.getOrDefault(partition, 0L);
-                    if (!records.records(partition).stream()
+                    records.records(partition).stream()
                             .filter(record -> record.offset() < end)
-                            .allMatch(visitor)) {
-                        return false;
-                    }
+                            .forEach(visitor);
                 }
                 if (records.isEmpty()) { // A log may have been cut short.
                     topics.replicatedEnds(Set.copyOf(open.keySet()))
@@ -78,6 +74,5 @@ final class Stretches {
                 read.forEach(open::remove);
             }
         }
-        return true;
     }
 }

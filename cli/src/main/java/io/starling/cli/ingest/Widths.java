@@ -1,19 +1,27 @@
 package io.starling.cli.ingest;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.starling.cli.ingest.Topics.Layout;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
  * For each topic's id, the number of partitions for which it is settled: all of a key's records that have not applied
  * are in one partition, and will be. Partitions may be read side by side only while that holds. The commits pass it on.
+ *
+ * @param unvouched by id, the topics for which the operator has not given their word, so that only the keys say so
  */
-record Widths(Map<String, Integer> byTopicId) {
+record Widths(Map<String, Integer> byTopicId, Map<String, KeyPlaces> unvouched) {
     private static final String LABEL = " settled-partitions:";
 
-    /** A topic has grown or was made again. No record that may have come since then has been given out. */
+    /** As 0.7.0 spells it: a producer may not know of a growth from before the group began. */
+    private static final String UNVOUCHED = " young-group";
+
+    /** A topic has grown or was made again, or a key shows it. No record that may have come since has been given out. */
     static final class Outgrown extends IllegalStateException {
         private static final long serialVersionUID = 1;
 
@@ -23,8 +31,10 @@ record Widths(Map<String, Integer> byTopicId) {
     }
 
     static Widths of(Layout layout) {
-        return new Widths(layout.ids().entrySet().stream()
-                .collect(ImmutableMap.toImmutableMap(Map.Entry::getValue, each -> layout.width(each.getKey()))));
+        return new Widths(
+                layout.ids().entrySet().stream()
+                        .collect(ImmutableMap.toImmutableMap(Map.Entry::getValue, each -> layout.width(each.getKey()))),
+                new HashMap<>());
     }
 
     /** Gives 0 for an offset that another program has set. */
@@ -32,8 +42,24 @@ record Widths(Map<String, Integer> byTopicId) {
         return Partitions.numberAfter(LABEL, commit).orElse(0L).intValue();
     }
 
+    static boolean isVouched(OffsetAndMetadata commit) {
+        return !commit.metadata().contains(UNVOUCHED);
+    }
+
     String inWords(String topicId) {
-        return LABEL + Objects.requireNonNull(byTopicId.get(topicId));
+        return LABEL
+                + Objects.requireNonNull(byTopicId.get(topicId))
+                + (unvouched.containsKey(topicId) ? UNVOUCHED : "");
+    }
+
+    /** @throws Outgrown if a record may have been sent for other partitions, as far as its key tells */
+    void checkKeys(ConsumerRecords<byte[], byte[]> records, Layout layout) {
+        layout.ids().forEach((topic, id) -> {
+            KeyPlaces keys = unvouched.get(id);
+            if (keys != null && !Iterables.all(records.records(topic), keys::explain)) {
+                throw new Outgrown(topic);
+            }
+        });
     }
 
     /** @throws Outgrown if it has a partition that is not settled */

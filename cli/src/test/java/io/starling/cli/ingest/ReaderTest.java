@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -36,6 +37,7 @@ class ReaderTest {
 
     private Set<TopicPartition> existing = Set.of(KEPT, GIVEN_UP);
     private Set<TopicPartition> atTheLeader = existing;
+    private final Widths widths = Widths.of(new Brokers().layout());
     private int questions;
     private final Lag lag = new Lag();
     private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
@@ -83,6 +85,19 @@ class ReaderTest {
 
         assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
         assertThat(consumer.committed(Set.of(KEPT)).get(KEPT).offset()).isEqualTo(1);
+    }
+
+    /** All usual partitioners put this key into the other partition. */
+    @Test
+    void withoutTheWordARecordThatWasSentForFewerPartitionsIsNotGivenOut() throws Exception {
+        widths.unvouched().put("topic-id:1", new KeyPlaces(2));
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var reader = placed(consumer);
+        byte[] removal = "{\"op\":\"remove\",\"id\":\"car-1\",\"seq\":1}".getBytes(UTF_8);
+        consumer.addRecord(new ConsumerRecord<>("fixes", KEPT.partition(), 0, "car-1".getBytes(UTF_8), removal));
+
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
+        assertThat(consumer.committed(Set.of(KEPT)).get(KEPT).offset()).isZero();
     }
 
     @Test
@@ -146,7 +161,6 @@ class ReaderTest {
     }
 
     private Reader readerOf(MockConsumer<byte[], byte[]> consumer) throws IOException {
-        Widths widths = Widths.of(new Brokers().layout());
         return new Reader(
                 consumer,
                 List.of(),

@@ -96,12 +96,34 @@ class SettlingTest {
         assertThatThrownBy(() -> settle(Map.of())).hasMessageContaining(ADVICE);
     }
 
-    /** A limit: such a producer leaves nothing by which the topic differs from one that never grew. */
     @Test
-    void aNewGroupCannotSeeAProducerWithoutRecords() throws IOException {
+    void aSlowProducerThatHadNoRecordsAtTheGroupsFirstStartIsSeenAtTheNext() throws IOException {
         growTo(3);
+        join(settle(Map.of()), Set.copyOf(logs.keySet()));
+        report(Partitioner.CRC32, 2);
+        for (int round = 0; round < 50; round++) {
+            report(Partitioner.CRC32, 3);
+        }
 
-        assertThat(settle(Map.of()).byTopicId()).containsValue(3);
+        assertThatThrownBy(() -> settle(Map.of())).hasMessageContaining(ADVICE);
+    }
+
+    @Test
+    void theWordEndsTheCheckOfKeys() throws IOException {
+        growTo(3);
+        join(settle(Map.of()), Set.copyOf(logs.keySet()));
+        join(settle(WORD), Set.copyOf(logs.keySet()));
+        report(Partitioner.CRC32, 2);
+
+        assertThat(settle(Map.of()).unvouched()).isEmpty();
+    }
+
+    @Test
+    void aBadRecordMayLieAnywhere() throws IOException {
+        logs.forEach((partition, log) ->
+                log.add(new ConsumerRecord<>("fixes", partition.partition(), 0, new byte[1], "hello".getBytes(UTF_8))));
+
+        assertThat(settle(Map.of()).byTopicId()).containsValue(2);
     }
 
     @ParameterizedTest

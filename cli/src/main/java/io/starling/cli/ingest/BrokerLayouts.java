@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.Maps;
 import io.starling.cli.ingest.Leaders.Term;
 import io.starling.cli.ingest.Topics.Layout;
 import java.util.ArrayList;
@@ -13,27 +14,29 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
-/** Asks the leaders themselves what partitions their topics have, in one round trip. One thread uses it. */
-record LeaderLayouts(BrokerLinks links, Leaders leaders) implements GrowthCheck.Witnesses {
+/**
+ * Asks all brokers what partitions the topics have, in one round trip. A producer may have heard of a growth from any of
+ * them, before its record's leader has. Only the leaders must answer. One thread uses it.
+ */
+record BrokerLayouts(BrokerLinks links, Leaders leaders) implements GrowthCheck.Witnesses {
     @Override
     public List<Layout> layoutsAt(Set<TopicPartition> partitions) {
         Map<Node, Map<TopicPartition, Term>> led = leaders.byLeader(partitions::contains);
+        Map<Node, Set<TopicPartition>> asked = new HashMap<>(Maps.toMap(leaders.answering(), any -> Set.of()));
+        led.forEach((leader, terms) -> asked.put(leader, terms.keySet()));
+        List<String> topics =
+                partitions.stream().map(TopicPartition::topic).distinct().toList();
         Set<TopicPartition> unanswered = new HashSet<>(partitions);
         List<Layout> layouts = new ArrayList<>();
-        links.askAll(led, LeaderLayouts::toQuestion, (terms, answer) -> {
+        links.askAll(asked, led::containsKey, any -> new MetadataRequest.Builder(topics, false), (own, answer) -> {
             Layout layout = toLayout((MetadataResponse) answer);
             layouts.add(layout);
-            terms.keySet().stream().filter(layout.partitions()::contains).forEach(unanswered::remove);
+            own.stream().filter(layout.partitions()::contains).forEach(unanswered::remove);
         });
         if (!unanswered.isEmpty()) {
             throw links.backOff("The leaders of " + unanswered + " do not say whether partitions were added");
         }
         return layouts;
-    }
-
-    private static MetadataRequest.Builder toQuestion(Map<TopicPartition, Term> terms) {
-        return new MetadataRequest.Builder(
-                terms.keySet().stream().map(TopicPartition::topic).distinct().toList(), false);
     }
 
     private static Layout toLayout(MetadataResponse answer) {
