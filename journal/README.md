@@ -22,7 +22,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | The index | [Incremental upkeep](20-incremental-upkeep.md), [grids for selections](200-grids-for-selections.md), [flat arrays](201-flat-arrays-in-the-index.md), [polygons](202-polygons-of-any-shape.md), [speed classes](203-speed-classes-again.md) |
 | Regions and queries | [Twins](220-twins-and-one-reconciler.md), [bounded feeds](221-feeds-bounded-in-bytes.md), [a late host](212-one-test-for-a-late-host.md), [how far to reach](213-how-far-to-reach.md), [feeds from the own zone](261-feeds-from-the-own-zone.md), [many queries at one snapshot](561-many-queries-at-one-snapshot.md) |
 | Threads and the port | [Rounds](241-rounds-on-a-fixed-beat.md), [one thread for a round](242-one-thread-for-a-round.md), [any node behind a balancer](122-any-node-behind-a-balancer.md), [who pays for buffers](253-who-pays-for-buffers.md), [where the wait goes](500-where-the-wait-goes.md), [pauses and the heap](501-pauses-and-the-heap.md), [the cores of a round](600-the-cores-of-a-round.md), [pauses at one moment](601-pauses-at-the-same-moment.md) |
-| Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) and [topics that grow](730-ingest-stops-when-a-topic-grows.md), [the client's files](731-the-clients-files-depend-one-way.md) |
+| Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) and [topics that grow](730-ingest-stops-when-a-topic-grows.md), [how it notices](740-ingest-asks-all-brokers-and-checks-all-keys.md), [the client's files](731-the-clients-files-depend-one-way.md) |
 | Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md), [checking events](640-one-check-of-events.md), [a second reading](650-a-second-reading-of-changed-tests.md), [no test hangs on a seed](705-no-test-hangs-on-a-seed.md), [rolling from the real release](706-rolling-from-the-real-release.md), [a module for each stage](760-a-module-for-each-stage.md) |
 | The manual | [Known issues that a user can act on](748-known-issues-for-users.md) |
 | Checks of 0.6.0 | [The full load](350-what-the-fixes-of-0-6-0-cost.md), [a burst](375-stale-after-a-burst.md), [members](370-trying-places-and-founding.md), [data and clocks](371-independent-test-of-data-and-clocks.md), [refusals and clients](372-freshness-and-clients-tried.md), [Kafka](373-an-independent-try-of-sources.md), [seeds](374-sweeps-after-the-protocol-changes.md), [earlier bugs](376-earlier-bugs-tried-again.md), [histories](378-histories-after-the-last-fixes.md) |

@@ -27,6 +27,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reader and its survey, with brokers and a consumer that do what the test says. */
 @Timeout(60)
@@ -87,17 +88,29 @@ class ReaderTest {
         assertThat(consumer.committed(Set.of(KEPT)).get(KEPT).offset()).isEqualTo(1);
     }
 
-    /** All usual partitioners put this key into the other partition. */
     @Test
     void withoutTheWordARecordThatWasSentForFewerPartitionsIsNotGivenOut() throws Exception {
         widths.unvouched().put("topic-id:1", new KeyPlaces(2));
         var consumer = new MockConsumer<byte[], byte[]>("none");
         var reader = placed(consumer);
-        byte[] removal = "{\"op\":\"remove\",\"id\":\"car-1\",\"seq\":1}".getBytes(UTF_8);
-        consumer.addRecord(new ConsumerRecord<>("fixes", KEPT.partition(), 0, "car-1".getBytes(UTF_8), removal));
+        consumer.addRecord(removal(KEPT, 1));
 
         assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
         assertThat(consumer.committed(Set.of(KEPT)).get(KEPT).offset()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a reader sees no key in the partitions that it has yet to fetch",
+            withExceptions = AssertionError.class)
+    void norIsALaterOneOfItsObjectThatIsFetchedFirst() throws Exception {
+        widths.unvouched().put("topic-id:1", new KeyPlaces(2));
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var reader = placed(consumer);
+        lag.onEnds(Map.of(KEPT, new ListOffsetsResultInfo(1, -1, Optional.empty())), 0, 0);
+        consumer.addRecord(removal(GIVEN_UP, 2));
+
+        assertThat(reader.poll(Duration.ZERO).records()).isEmpty();
     }
 
     @Test
@@ -150,6 +163,12 @@ class ReaderTest {
 
     private static ConsumerRecord<byte[], byte[]> record(long offset) {
         return new ConsumerRecord<>("fixes", KEPT.partition(), offset, null, new byte[1]);
+    }
+
+    /** All usual partitioners put this key into the second of two partitions. */
+    private static ConsumerRecord<byte[], byte[]> removal(TopicPartition partition, int seq) {
+        String value = "{\"op\":\"remove\",\"id\":\"car-1\",\"seq\":" + seq + "}";
+        return new ConsumerRecord<>("fixes", partition.partition(), 0, "car-1".getBytes(UTF_8), value.getBytes(UTF_8));
     }
 
     private Reader placed(MockConsumer<byte[], byte[]> consumer) throws IOException {
