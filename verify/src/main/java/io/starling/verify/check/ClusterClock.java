@@ -35,14 +35,14 @@ final class ClusterClock {
 
     private OptionalLong lastBelowSix = OptionalLong.empty();
 
-    private boolean wasBelowSeven;
+    private long lastBelowSevenMicros = Long.MIN_VALUE;
     private long firstAtSevenMicros = Long.MAX_VALUE;
 
     void onStatus(Event event) {
         ClusterStatus status = event.reply(ClusterStatus.parser());
         gaps.put(status.getSnapshot(), status.getClockGapMicros());
         if (status.getLevel() < 7) {
-            wasBelowSeven = true;
+            lastBelowSevenMicros = Math.max(lastBelowSevenMicros, event.got());
         } else {
             firstAtSevenMicros = Math.min(firstAtSevenMicros, event.got());
         }
@@ -64,11 +64,12 @@ final class ClusterClock {
                 : Objects.requireNonNullElse(gaps.higherKey(lastBelowSix.getAsLong()), Long.MAX_VALUE);
     }
 
-    /** Whether a write that was sent then may have applied below level 7, in a cluster that has since reached it. */
-    boolean mayPrecedeSeven(long sentMicros) {
-        return wasBelowSeven
+    /** Whether the cluster may have risen to level 7 between these two moments. */
+    boolean mayHaveReachedSeven(long fromMicros, long toMicros) {
+        return lastBelowSevenMicros != Long.MIN_VALUE
                 && firstAtSevenMicros != Long.MAX_VALUE
-                && sentMicros - LEARNING_MICROS < firstAtSevenMicros;
+                && fromMicros - LEARNING_MICROS < firstAtSevenMicros
+                && lastBelowSevenMicros < toMicros + LEARNING_MICROS;
     }
 
     /** The last moment up to this one at which the cluster served. */

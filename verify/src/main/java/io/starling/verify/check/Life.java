@@ -381,7 +381,8 @@ final class Life {
                         .anyMatch(newer -> newer.version.isAbove(report.version)
                                 && !newer.wasRefused()
                                 && newer.first.sent() < attempt.event().got()
-                                && times.clock.mayPrecedeSeven(newer.first.sent()));
+                                && times.clock.mayHaveReachedSeven(
+                                        newer.first.sent(), attempt.event().got()));
     }
 
     private static boolean hadExpired(Write report, long snapshot) {

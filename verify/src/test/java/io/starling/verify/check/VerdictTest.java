@@ -189,6 +189,14 @@ class VerdictTest {
                                 .write(update("a", 3, 1).clearTags(), APPLIED, 30)
                                 .write(Writes.remove("a", 2), INVALID, 0)),
                 new Case(
+                        "a late write is invalid before the upgrade",
+                        WRONG_OUTCOME,
+                        (s, bad) -> s.write(update("a", 3, 1).clearTags(), APPLIED, 30)
+                                .write(Writes.remove("a", 2), INVALID, 0)
+                                .sleep(bad ? 2100 : 1900)
+                                .status(ClusterStatus.newBuilder().setLevel(6))
+                                .status(ClusterStatus.newBuilder().setLevel(7))),
+                new Case(
                         "a late write is invalid, though it would change nothing",
                         WRONG_OUTCOME,
                         (s, bad) -> s.status(ClusterStatus.newBuilder().setLevel(6))
