@@ -9,7 +9,7 @@
 **Fix.** If the cluster has ever had a fence, such a shard counts as having made an event just before the recovery. All else follows from [loss-17](bug-loss-17-recover-hides-lost-events.md)'s handling of gaps. No format changes.
 
 **Cost.** Nobody knows which channels lost events. So every reader that starts before the recovery gets the 410, and `status` names the loss, until that time has expired.
-If no ledger folder survives, the fences and forwarders are gone too, and channels simply begin anew.
+If no ledger folder survives, the fences and forwarders are gone too. At level 6, channels then simply begin anew.
 
 **Tests.** `LastCopiesTest.readersForwardersAndTheStatusHearOfAShardThatARecoveryGaveUp`. Four tests of `RecoverTest` had read over such a gap. They now demand the 410 first, and then the same events.
 
@@ -24,7 +24,9 @@ If no ledger folder survives, the fences and forwarders are gone too, and channe
 **Below level 6.** The mark was tried at level 5 too, and undone: a gateway of 0.6.0 took the gap for expiry, and silently skipped the intact events before it.
 Now such survivors found their cluster [at the newest level](../700-migrating-from-level-5.md), so they set it: `MigrationTest.recoverFoundsAtTheNewestLevelAndTellsReadersOfLostWrites`.
 
-There is no mark if the survivors never knew a fence. Every channel then begins anew, and old cursors get their 410 for the cluster's id.
+**Survivors that never knew a fence** set no mark at first. The independent test of the migration, run by a model, put the first fence while the only survivor was down.
+A reader then got none of its 100 events, and no 410. From level 7 the mark is always set, and `status` names it once the cluster has a fence: `RecoverTest.andOfThoseOfAFenceThatNoSurvivorKnew`.
+So a cluster that puts its first fence soon after a recovery pays the same 410 as any new channel.
 
 **Test.** `RecoverTest.aReaderHearsOfTheEventsOfLostWrites`. The other tests that read after such a recovery now demand the 410 first.
 

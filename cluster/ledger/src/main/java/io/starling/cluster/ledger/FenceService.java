@@ -149,7 +149,8 @@ final class FenceService {
                     .describe(report.getFencesBuilder())
                     .setFences(store.catalog.fenceCount())
                     .setLostThrough(report.getCopiesList().stream()
-                            .filter(CopyReport::hasBehind)
+                            // A recovery's gap is no problem for a cluster that uses no fences.
+                            .filter(copy -> copy.hasBehind() && store.catalog.editions.count() > 0)
                             .mapToLong(copy -> repair.lostThrough(copy.getShard()))
                             .reduce(0, Math::max))
                     .addAllForwarders(store.catalog.forwarders())

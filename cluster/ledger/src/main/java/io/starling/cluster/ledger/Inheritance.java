@@ -93,6 +93,11 @@ public final class Inheritance {
                         && succession.getReport().getShards(shard).getLoss() != ShardFate.Loss.NONE);
     }
 
+    /** The first fence may be among the lost writes. At level 6, survivors that run 0.7.0 overlook that, and all must agree. */
+    private boolean mayHaveHadFences() {
+        return first.getReconfiguration().getLevel() >= Level.SEVEN || fences.catalog.editions.count() > 0;
+    }
+
     private void leap(ShardCopy copy) {
         var outage = Step.newBuilder()
                 .setNumber(first.getNumber())
@@ -105,7 +110,7 @@ public final class Inheritance {
                 succession.getFormerList(),
                 succession.getSteps(copy.shard) < 0 ? 0 : copy.snapshot,
                 first.getSnapshot());
-        if (marksLostEvents(copy.shard) && fences.catalog.editions.count() > 0) {
+        if (marksLostEvents(copy.shard) && mayHaveHadFences()) {
             copy.table.noteLostEvents();
         }
         copy.step = first.getNumber() - 1;

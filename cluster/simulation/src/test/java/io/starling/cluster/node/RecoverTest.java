@@ -431,4 +431,28 @@ class RecoverTest {
         assertThat(cluster.events("c", cursors.get(cursors.size() - 1), cursor -> {}))
                 .isEqualTo(Map.of("LEAVE depot", CARS));
     }
+
+    @Test
+    void andOfThoseOfAFenceThatNoSurvivorKnew() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 11);
+        cluster.world.node("c").crash();
+        cluster.world.runFor(millis(2_000));
+        cluster.putFence("a", "depot", 10);
+        cluster.move("a", 10);
+        cluster.leaveOnly("c");
+        cluster.start("c");
+        cluster.recover("c");
+        cluster.start("d");
+        cluster.start("e");
+        assertThat(cluster.awaitWhole("c", 3).getProblemsList()).isEmpty();
+
+        String past = cluster.cursorPastLoss("d", "");
+        cluster.putFence("c", "depot", 10);
+        cluster.move("c", 10);
+
+        assertThat(cluster.events("c", past, cursor -> {})).isEqualTo(Map.of("ENTER depot", CARS));
+        assertThat(cluster.nodes.status("c").orElseThrow().getProblemsList())
+                .anyMatch(problem -> problem.contains("on no member's disk"));
+    }
 }
