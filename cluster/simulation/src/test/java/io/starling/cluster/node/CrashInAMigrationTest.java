@@ -37,7 +37,7 @@ class CrashInAMigrationTest {
     private static final List<Integer> SLOTS = List.of(Address.AGENT, Address.SEQUENCER, Address.LEDGER);
 
     static List<Path> releases() throws IOException {
-        try (Stream<Path> folders = Files.list(Path.of("../cli/src/test/formats"))) {
+        try (Stream<Path> folders = Files.list(Path.of("../../cli/src/test/formats"))) {
             return folders.sorted().toList();
         }
     }

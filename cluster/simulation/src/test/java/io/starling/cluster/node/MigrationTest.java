@@ -183,7 +183,7 @@ class MigrationTest {
     /** Only the committed state says where such copies end. Nodes that no poll reaches stay in it. */
     @Test
     void recoverRefusesFoldersOfFormatOneAndAdvisesTheBackup() {
-        var old = new Disaster(nodes, new OldFolders(world, Path.of("../cli/src/test/formats/0.3.0/data.zip")));
+        var old = new Disaster(nodes, new OldFolders(world, Path.of("../../cli/src/test/formats/0.3.0/data.zip")));
         world.network().tap((from, to, message) -> message.getMember().hasPoll() ? null : message);
         old.names.forEach(old::start);
 
