@@ -40,10 +40,10 @@ public final class Player {
         this.client = client;
         this.schedule = schedule;
         this.progress = progress;
-        this.tally = new Tally(client);
+        this.tally = new Tally(client, false);
     }
 
-    /** Returns what came of it, in words. */
+    /** Returns what came of it, in words. An invalid write holds up no other, and fails it only at the end. */
     public String play() throws InterruptedException {
         List<Step> steps = schedule.steps();
         for (int played = 0; played < steps.size(); played++) {
@@ -64,8 +64,12 @@ public final class Player {
         sendDue();
         String outcomes = tally.finish();
         String heard = results.sum() == 0 ? "" : "; " + results.sum() + " results of standing queries";
-        return String.format(
+        String summary = String.format(
                 Locale.ROOT, "Played %d operations in %.1f s: %s%s", steps.size(), elapsedMs() / 1000, outcomes, heard);
+        tally.firstInvalid().ifPresent(first -> {
+            throw new IllegalStateException(summary + ". " + first);
+        });
+        return summary;
     }
 
     private void sendDue() {

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -24,6 +25,7 @@ public final class Tally {
     private final Semaphore room = new Semaphore(MAX_UNSETTLED);
     private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
     private @Nullable String failure;
+    private @Nullable String firstInvalid;
 
     public Tally(StarlingClient client) {
         this(client, true);
@@ -62,6 +64,11 @@ public final class Tally {
         return inWords();
     }
 
+    /** Names it and its cause. */
+    synchronized Optional<String> firstInvalid() {
+        return Optional.ofNullable(firstInvalid);
+    }
+
     synchronized void fail(String cause) {
         if (failure == null) {
             failure = cause;
@@ -72,14 +79,20 @@ public final class Tally {
         for (int index = 0; index < results.size(); index++) {
             Outcome outcome = results.outcome(index);
             counts.merge(outcome, 1L, Long::sum);
-            if (failure == null
-                    && ((outcome == Outcome.INVALID && endsAtInvalid)
-                            || outcome == Outcome.REFUSED
-                            || outcome == Outcome.UNKNOWN)) {
-                fail(origin.apply(index) + " was " + word(outcome) + ": "
-                        + results.get(index).error());
+            boolean ends = outcome == Outcome.REFUSED
+                    || outcome == Outcome.UNKNOWN
+                    || (outcome == Outcome.INVALID && endsAtInvalid);
+            if (ends && failure == null) {
+                failure = describe(results, index, origin);
+            } else if (outcome == Outcome.INVALID && firstInvalid == null) {
+                firstInvalid = describe(results, index, origin);
             }
         }
+    }
+
+    private static String describe(WriteResults results, int index, IntFunction<String> origin) {
+        return origin.apply(index) + " was " + word(results.outcome(index)) + ": "
+                + results.get(index).error();
     }
 
     private synchronized void throwIfFailed() {
