@@ -17,6 +17,9 @@ final class Trails {
     /** Each has the low and the high half of its slots, up to the last page that needs them. */
     private long[][] chunks = {};
 
+    /** For each chunk, how many of its slots have halves other than 0. A frozen copy has no use for it. */
+    private int[] filled = {};
+
     /** The chunks that no frozen copy shares, and that may therefore change in place. */
     private final BitSet own = new BitSet(0);
 
@@ -44,7 +47,7 @@ final class Trails {
         long[] chunk = chunkOf(slot);
         if (at(slot) < chunk.length && chunk[at(slot)] != 0) {
             put(slot, 0, 0);
-            if (Arrays.stream(chunkOf(slot)).allMatch(half -> half == 0)) {
+            if (filled[slot / CHUNK_SLOTS] == 0) {
                 replace(slot / CHUNK_SLOTS, NO_HALVES);
             }
         }
@@ -101,6 +104,9 @@ final class Trails {
             chunk = Arrays.copyOf(chunk, Math.max(chunk.length, throughItsPage));
             replace(number, chunk);
         }
+        if ((low == 0) != (chunk[at(slot)] == 0)) {
+            filled[number] += low == 0 ? -1 : 1;
+        }
         chunk[at(slot)] = low;
         chunk[at(slot) + 1] = high;
     }
@@ -109,6 +115,7 @@ final class Trails {
         if (number >= chunks.length) {
             int known = chunks.length;
             chunks = Arrays.copyOf(chunks, number + 1);
+            filled = Arrays.copyOf(filled, number + 1);
             Arrays.fill(chunks, known, chunks.length, NO_HALVES);
         }
         bytes += (long) Long.BYTES * (chunk.length - chunks[number].length);

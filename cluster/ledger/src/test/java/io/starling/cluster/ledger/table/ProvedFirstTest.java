@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,18 @@ class ProvedFirstTest {
         table.reload();
 
         assertThat(table.write(BUSY + (NOON + 99 * millisApart + 1))).containsExactly(SUPERSEDED);
+
+        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " epoch:1"})
+    void afterAPauseOrWithANewEpochThreeMay(String epoch) {
+        long nextYear = NOON + 365 * 86_400_000L;
+        table.write(TAXI + NOON);
+        LongStream.rangeClosed(1, 3).forEach(minute -> table.write(REPORT + (nextYear + minute * 60_000) + epoch));
+
+        assertThat(table.write(BUSY + nextYear + epoch)).containsExactly(SUPERSEDED);
 
         assertThat(table.object("car").getTagsList()).containsExactly("busy");
     }
@@ -204,6 +217,21 @@ class ProvedFirstTest {
 
         table.write(TAXI + 5);
         assertThat(table.table.versions.bytes()).isPositive();
+    }
+
+    @Test
+    void trailsGiveTheirMemoryBackWithTheLastOfThem() {
+        var trails = new Trails();
+        var trail = new Trail();
+        IntStream.range(0, 10_000).forEach(slot -> trails.set(slot % 5000, 4 + slot, 0));
+        Trails frozen = trails.frozen();
+
+        IntStream.range(0, 5000).filter(slot -> slot != 7).forEach(slot -> trails.set(slot, 0, 0));
+        assertThat(trails.get(7, trail).low).isEqualTo(5011);
+        trails.set(7, UsedVersions.NOTHING_EARLIER, 0);
+
+        assertThat(trails.bytes()).isZero();
+        assertThat(frozen.get(4999, trail).low).isEqualTo(10_003);
     }
 
     private void byTheClock(int from, int to, long millisApart) {
