@@ -32,7 +32,7 @@ class LateTraceTest {
         var errors = new StringWriter();
         try (var node = new FixtureNode(folder.resolve("node"))) {
             for (int fix = 0; fix < 20; fix++) {
-                long millis = 1000 * (NOON_SECONDS + 30 * fix);
+                long millis = 1000 * (NOON_SECONDS + 30L * fix);
                 node.client.write(Writes.update("bus", millis, 10, 50).build()).join();
             }
 
