@@ -27,7 +27,17 @@ It dates them by counting bytes, since the socket of a quick pipeliner is never 
 To hang up unread was considered. The ticket would then have to lapse, and one slow reader of a node without tokens would keep results stale for ever.
 `whileTheyWaitBehindMoreThanTheNodeReadsAhead` and `afterASecondOfThatTheNodeFindsTheWritesAndHangsUp` fail without it.
 
-Unread bytes still count for nothing behind a long body, behind a flood of other calls on a gRPC connection that has brought no write, or for another space or token than that of the requests before them.
-To wait for the first two would make a file's load, or a client that opens many watches, a cause of staleness.
+**What that broke.** The independent test of this fix, run by a model, pipelined 200 queries on real processes, and then loads with `live=false`. 0.7.0 served both, and stayed fresh.
+Now each made results stale for 0.6 s, and was hung up on. The node read ahead only behind one slow request, so a short queue of quick ones stayed in the socket.
+
+So it now reads ahead once unread bytes are 100 ms old, and up to 512 KiB by its own count for a caller who may write. That holds about 500 queries, which take ten seconds to serve. A load with `live=false` counts like a long body.
+A caller whose live writes are in the queue is not hung up on, since its space waits for those anyway. Nor is it read ahead for that age: a queue that never runs empty dates all its writes by the first.
+With that, 450 queries and loads of any depth are served and fresh, and a write behind 500 or 900 queries made results stale after 0.42 s. 0.7.0 stayed fresh without it.
+`butAShortQueueOfQuickRequestsIsServedHoweverLongThatTakes` and `andSoIsALoadOfAnyLength` fail without it.
+
+**What is left.** No rule ends the rest. A node can see what is in a socket only by reading it, and a sender who has more then fills it again. So it must either make results stale or guess.
+Unread bytes still count for nothing behind a long body or a load, behind a flood of other calls on a gRPC connection that has brought no write, or for another space or token than that of the requests before them.
+To wait for the first two would make a file's load, or a client that opens many watches, a cause of staleness. To wait for the third would let one space make all others stale.
+`aWriteBehindSuchALoadCountsOnlyOnceItIsRead` and `andSoDoesOneBehindTheRequestsOfAnotherSpace` assert that.
 
 **Hang-ups.** An independent test, run by a model, found that a pipelined write was never read if its caller hung up within those 100 ms. A connection that closes during a request now hands on its unread bytes first, so such a write leaves a ticket for 10 s (`whileTheyWaitUnreadAndTheirCallerHangsUp`).

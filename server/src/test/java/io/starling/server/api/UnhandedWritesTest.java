@@ -24,6 +24,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -42,6 +43,10 @@ class UnhandedWritesTest {
     private static final String READER = "reader-0123456789";
     private static final String WRITER = "writer-0123456789";
     private static final String STATUS = "GET /v1/status HTTP/1.1\r\n\r\n";
+
+    private static final String ROW = "{\"op\":\"remove\",\"id\":\"car\",\"seq\":1}\n";
+    private static final String LIVE = "POST /v1/write HTTP/1.1\r\nContent-Length: 35\r\n\r\n" + ROW;
+    private static final String LOAD = "POST /v1/write?live=false HTTP/1.1\r\nContent-Length: 35\r\n\r\n" + ROW;
 
     private final ScriptedPorts ports = new ScriptedPorts();
     private final ScriptedPorts far = new ScriptedPorts();
@@ -170,6 +175,77 @@ class UnhandedWritesTest {
             assertThat(ports.tickets).last().isEqualTo("default closed");
             assertThat(ports.writes).hasValue(0);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {STATUS, LOAD, LIVE})
+    void butAShortQueueOfQuickRequestsIsServedHoweverLongThatTakes(String request) throws Exception {
+        serveSlowly(request, 500);
+    }
+
+    @Test
+    void andSoIsALoadOfAnyLength() throws Exception {
+        serveSlowly(LOAD, 2_000);
+    }
+
+    @Test
+    void aWriteBehindSuchALoadCountsOnlyOnceItIsRead() throws Exception {
+        ports.acknowledger = held::add;
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, LOAD.repeat(2_000) + LIVE);
+            Runnable first = held.take();
+            for (int second = 0; second < 20; second++) {
+                pass(1000);
+            }
+            assertThat(ports.tickets).isEmpty();
+
+            ports.acknowledger = Runnable::run;
+            first.run();
+            assertThat(ports.nextOfTickets()).isEqualTo("default opened");
+        }
+    }
+
+    @Test
+    void andSoDoesOneBehindTheRequestsOfAnotherSpace() throws Exception {
+        ports.leader = held::add;
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, STATUS.repeat(2_000) + Served.rawPost("/v1/write?space=paris", update(1)));
+            assertThat(ports.nextOfTickets()).isEqualTo("default opened");
+            pass(900);
+            assertThat(ports.tickets).doesNotContain("paris opened");
+            while (!ports.tickets.contains("paris opened")) {
+                pass(1000);
+            }
+        }
+    }
+
+    /** Each takes 50 ms. All but the first two come while the node is busy, so they wait in its socket. */
+    private void serveSlowly(String request, int count) throws Exception {
+        ports.leader = held::add;
+        ports.acknowledger = held::add;
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, request + request);
+            Runnable reply = held.take();
+            send(caller, request.repeat(count - 2) + "GET /readyz HTTP/1.1\r\nConnection: close\r\n\r\n");
+            var replies = new FutureTask<>(caller.getInputStream()::readAllBytes);
+            new Thread(replies).start();
+            while (!replies.isDone()) {
+                pass(50);
+                reply.run();
+                reply = Objects.requireNonNullElse(held.poll(50, TimeUnit.MILLISECONDS), () -> {});
+            }
+            assertThat(new String(replies.get(), UTF_8).split("HTTP/1.1 200", -1))
+                    .hasSize(count + 2);
+        }
+    }
+
+    private void pass(int ms) throws InterruptedException {
+        ports.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(ms));
+        ports.intake.handedNanos();
+        Thread.sleep(1);
     }
 
     @Test

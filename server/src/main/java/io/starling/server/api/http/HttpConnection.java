@@ -41,6 +41,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     /** It reads so far beyond a request that is slow, so that the writes in a short queue are known, and the others make nothing stale. */
     private static final int MOST_AHEAD_BYTES = 128 << 10;
 
+    /** The same for a caller who may write, since what is left unread then makes results stale. It holds about 500 requests. */
+    private static final int MOST_AHEAD_OF_WRITER_BYTES = 4 * MOST_AHEAD_BYTES;
+
     private static final int SLOW_MS = 100;
 
     private final Connection channel;
@@ -65,6 +68,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     private boolean inputEnded;
     private boolean lingering;
     private boolean pipelines;
+
+    /** Whether the last request that had to wait brings writes that are not live. */
+    private boolean loads;
+
     private boolean closing;
     private boolean skimming;
 
@@ -164,10 +171,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     }
 
     @Override
-    public boolean isInLongBody() {
-        return exchange != null
-                && !exchange.isReceived()
-                && HttpUtil.getContentLength(exchange.request, Long.MAX_VALUE) > MOST_AHEAD_BYTES;
+    public boolean isUploading() {
+        return loads
+                || (exchange != null
+                        && !exchange.isReceived()
+                        && HttpUtil.getContentLength(exchange.request, Long.MAX_VALUE) > MOST_AHEAD_BYTES);
+    }
+
+    @Override
+    public boolean readAhead() {
+        slow = exchange;
+        lookAhead();
+        return slow != null;
     }
 
     @Override
@@ -187,14 +202,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     private void onQueued(HttpRequest request) {
         pipelines = true;
-        writers.spaceOf(request, channel).ifPresent(space -> {
-            queued.add(request, writers.open(space, channel.earliestNanos()));
-            stuck.watch();
-        });
         if (!skimming && (unread == null || unread.isOver())) {
             unread = writers.spaceOfCaller(request, channel)
                     .map(space -> new UnreadRequests(channel, this, nanos -> writers.open(space, nanos)))
                     .orElse(null);
+        }
+        Optional<String> live = writers.spaceOf(request, channel);
+        loads = live.isEmpty() && request.uri().startsWith(WriteBody.PATH);
+        if (live.isPresent()) {
+            queued.add(request, writers.open(live.get(), channel.earliestNanos()));
+            stuck.watch();
+            if (unread != null) {
+                unread.onLiveWrite();
+            }
         }
     }
 
@@ -240,7 +260,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     }
 
     private void lookAhead() {
-        boolean waits = !ahead.isEmpty() && !channel.isStranger() && !inputEnded && aheadBytes < MOST_AHEAD_BYTES;
+        int mostBytes = unread == null ? MOST_AHEAD_BYTES : MOST_AHEAD_OF_WRITER_BYTES;
+        boolean waits = !ahead.isEmpty() && !channel.isStranger() && !inputEnded && aheadBytes < mostBytes;
         Exchange present = exchange;
         slow = waits && Objects.equals(slow, present) ? slow : null;
         channel.setReadingAhead(slow != null);

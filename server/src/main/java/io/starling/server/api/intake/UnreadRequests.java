@@ -1,5 +1,6 @@
 package io.starling.server.api.intake;
 
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets.Ticket;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -8,9 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a space wait for the bytes in a socket whose caller may write there, and sends requests without waiting for replies. Any of
- * them may be a live write. Only the connection's loop may call.
+ * them may be a live write. It has them read before they are late, so only a queue that is too long for that makes results stale.
+ * Only the connection's loop may call.
  */
 public final class UnreadRequests implements Backlog {
+    private static final long READ_AHEAD_NANOS = Freshness.GRACE_NANOS / 4;
+
     /** A caller who keeps its space stale for longer is sent away. */
     private static final long MOST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -19,8 +23,11 @@ public final class UnreadRequests implements Backlog {
         /** Whether it holds requests on which it has not begun. */
         boolean hasQueue();
 
-        /** Whether the socket's bytes are taken to be the rest of one long request. */
-        boolean isInLongBody();
+        /** Whether the socket's bytes are taken to be the rest of one long request, or of a load that is not live. */
+        boolean isUploading();
+
+        /** It should read what has come. Returns whether it has room for that. */
+        boolean readAhead();
 
         /** It must begin on no further request, and read on only to find the writes. */
         void skim();
@@ -33,6 +40,7 @@ public final class UnreadRequests implements Backlog {
     private final Reader reader;
     private final LongFunction<Ticket> tickets;
     private @Nullable Ticket ticket;
+    private boolean bringsLiveWrites;
     private boolean skimming;
     private boolean over;
 
@@ -52,6 +60,11 @@ public final class UnreadRequests implements Backlog {
         readNanos = connection.earliestNanos();
         markNanos = readNanos;
         connection.track(this);
+    }
+
+    /** The space waits for this caller anyway. To read ahead would date all its later writes by this one. */
+    public void onLiveWrite() {
+        bringsLiveWrites = true;
     }
 
     /** Whether the caller has caught up, or has gone. */
@@ -83,11 +96,13 @@ public final class UnreadRequests implements Backlog {
             markNanos = polledNanos;
             markBytes = arrivedBytes;
         }
-        if (isEmpty || reader.isInLongBody()) {
+        long avoidableNanos = bringsLiveWrites ? 0 : polledNanos - readNanos;
+        boolean isStuck = avoidableNanos > READ_AHEAD_NANOS && !reader.readAhead();
+        if (isEmpty || reader.isUploading()) {
             replaceTicket(null);
         } else if (hasPassedMark || ticket == null) {
             replaceTicket(tickets.apply(readNanos));
-        } else if (!skimming && polledNanos - readNanos > MOST_NANOS) {
+        } else if (!skimming && isStuck && avoidableNanos > MOST_NANOS) {
             skimming = true;
             markBytes = arrivedBytes;
             reader.skim();
