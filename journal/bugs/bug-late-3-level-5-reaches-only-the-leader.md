@@ -12,4 +12,5 @@ Asking 60 ms before the grace ends was tried first, and made results stale too e
 
 **Cost.** Such a debt can come two ticks later. On real processes, with two nodes of 0.6.0, two tries were stale for 1.1 s and not at all.
 
-**Test.** `UnheardFailuresTest.atLevelFiveANodeThatReachesOnlyTheLeaderMakesResultsStaleOnlyForWhatIsMissing`.
+**Test.** `UnheardFailuresTest.aNodeThatReachesOnlyTheLeaderMakesResultsStaleOnlyForWhatIsMissing`, now at the newest level.
+There the cuts say `overdue` for up to 80 ms in the first second, while results are stale anyway: a write that is stuck at the node keeps its ticket until it is found. Level 5 left that to the audit.

@@ -154,7 +154,7 @@ class SourcesTest {
         world.runFor(millis(60_000));
         ALL.forEach(name -> world.node(name).jumpClock(-HOUR_MICROS));
         ALL.forEach(name -> nodes.start(name, ALL));
-        world.runFor(millis(10_000));
+        world.runFor(millis(10_500)); // Until then, the power cut alone makes results stale.
         told.clear();
         subscribe();
         long before = snapshot();

@@ -19,6 +19,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -67,6 +68,32 @@ class UnheardFailuresTest {
         assertThat(senders.call(senders.victim, request(report("car", 1)).setGivenUpMs(1))
                         .getTakenOver())
                 .isEqualTo(heard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void aNodeThatReachesOnlyTheLeaderMakesResultsStaleOnlyForWhatIsMissing(int cars) {
+        var senders = new Senders(5);
+        others(senders).filter(node -> !node.equals(senders.leader)).forEach(node -> {
+            senders.world.network().cut(senders.victim, node);
+            senders.world.network().cut(node, senders.victim);
+        });
+        List<Boolean> marks = new ArrayList<>();
+        List<Boolean> overdue = new ArrayList<>();
+        for (int seq = 1; seq <= 20; seq++) {
+            senders.send(senders.victim, Arrival.Kind.LIVE, 0, request(fleet("car" + seq, cars, 1)));
+            marks.addAll(senders.run(200, () -> overdue.add(senders.timeline.hasOverdueWrites())));
+            senders.apply(fleet("car" + seq, cars, 1));
+        }
+        // Until the node is unready, the cuts wait for each write that gets stuck there to be sealed out.
+        assertThat(marks.subList(1000 / Senders.STEP_MS, marks.size())).containsOnly(false);
+        assertThat(overdue.subList(1000 / Senders.STEP_MS, overdue.size())).containsOnly(false);
+        assertThat(senders.run(1000)).containsOnly(false);
+        senders.refuse(fleet("van", 20, 1));
+        senders.run(460);
+        assertThat(senders.run(3000)).containsOnly(true);
+        senders.apply(fleet("van", 20, 1));
+        assertThat(senders.run(400)).endsWith(false);
     }
 
     @Test
