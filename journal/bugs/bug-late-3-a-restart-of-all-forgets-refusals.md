@@ -11,7 +11,22 @@ The cuts carry what is left of that time to the next leader. The note is timed b
 
 To note every failure at once was considered. It leaves the time of the disk's write, and all writes that were open or unread.
 
-**Cost.** After a crash of all nodes, or of a lone one, results are stale for 10.5 s from the start of the leader's process, even if the outage was long. So they are after a stop of one node after another, whose last nodes cannot drain.
+**Cost.** After a crash of all nodes, or of a lone one, results are stale for 10.5 s from the start of the leader's process, even if the outage was long.
 At level 6, a second election within that time ends it early.
 
-**Tests.** `RestartsTest` in `tickets`. Six of its eight cases fail without the fix.
+**Tests.** `RestartsTest` in `tickets`. Six of its first eight cases fail without the fix.
+
+## A stop of one node after another looked like a crash
+
+**Found by** the independent test of this fix, run by a model. No release had it.
+
+**How it showed.** Three real nodes got SIGTERM in turn. After their start, results were stale for 7.8 s from the first answer, though no write had failed. A first start and a stop of all at once cost nothing.
+
+**Cause.** A clean stop was known only by its drain, and the last node has no majority to commit that.
+
+**Fix.** A process that has read and settled all its writes leaves its tickets in that note, with its incarnation. The next one takes them over, and names that incarnation in its word.
+The leader waits only until each gateway that was not drained has such an heir. The heir removes the line at once, so that its own crash is not taken for that clean stop.
+
+Heirs could replace the drains here. But then a node that stays off, or one that stopped on 0.7.0, would cost the 10 s.
+
+**Tests.** `RestartsTest.norDoesAStopOfOneNodeAfterAnother` fails without the fix. The three after it show that a refusal or a crash still counts.

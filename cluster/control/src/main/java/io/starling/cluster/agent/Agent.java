@@ -136,7 +136,7 @@ public final class Agent implements Actor {
         broker = new Broker(env);
         witness = new Witness(env, acquaintances);
         herald = voice.map(
-                own -> new Herald(env, own, acquaintances, new OverdueFile(env, platform.uptime(), own.book)::save));
+                own -> new Herald(env, own, acquaintances, new OverdueFile(env, platform.uptime(), own)::save));
         levelGauge = env.meters().gauge("level", "The level at which this node runs. `starling upgrade` raises it.");
         env.meters()
                 .gauges("release_level", "The newest level that this node's release knows.", "release")

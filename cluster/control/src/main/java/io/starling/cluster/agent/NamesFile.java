@@ -34,13 +34,16 @@ final class NamesFile {
 
     /** Writes off the agent's thread, whose silence would count as the node's. */
     void save(List<String> next) {
-        if (next.isEmpty() || next.equals(nodes)) {
-            return;
+        if (!next.isEmpty() && !next.equals(nodes)) {
+            save(next, () -> {});
         }
+    }
+
+    void save(List<String> next, Runnable then) {
         nodes = next;
         lane = lane == null ? env.newLane(name) : lane;
         Disk disk = env.disk();
-        lane.submit(() -> write(disk, name, next), () -> {});
+        lane.submit(() -> write(disk, name, next), then);
     }
 
     static void write(Disk disk, String name, List<String> names) {

@@ -9,6 +9,8 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.sim.SimNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,50 @@ class RestartsTest {
         assertThat(overdue).containsOnly(false);
     }
 
+    @Test
+    void norDoesAStopOfOneNodeAfterAnother() {
+        senders.all.forEach(this::stopCleanly);
+        startAll();
+        senders.world.runFor(millis(4000));
+        overdue.clear();
+        senders.world.runFor(millis(1000));
+
+        assertThat(overdue).containsOnly(false);
+    }
+
+    @Test
+    void unlessTheLastOneHasJustRefusedAWrite() {
+        others().forEach(this::stopCleanly);
+        senders.refuse(report("car", 1));
+        stopCleanly(senders.victim);
+        startAll();
+        senders.world.runFor(millis(2000));
+        overdue.clear();
+
+        assertStaleUntilTheLapse(7000);
+    }
+
+    @Test
+    void orOneOfThemHasCrashed() {
+        others().forEach(node -> senders.world.node(node).crash());
+        stopCleanly(senders.victim);
+        startAll();
+
+        assertStaleUntilTheLapse(9000);
+    }
+
+    @Test
+    void orItsNextProcessHas() {
+        senders.all.forEach(this::stopCleanly);
+        senders.nodes.start(senders.victim, senders.all);
+        senders.world.runFor(millis(1000));
+        senders.refuse(report("car", 1));
+        victim.crash();
+        startAll();
+
+        assertStaleUntilTheLapse(9000);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void norDoesANodeThatReturnsAfterTheLapse(boolean hasRebooted) {
@@ -102,10 +148,23 @@ class RestartsTest {
         assertThat(status().getNodesList()).allMatch(node -> node.getDraining());
     }
 
+    /** Without a drain, which the last nodes of a cluster cannot have. */
+    private void stopCleanly(String name) {
+        SimNode node = senders.world.node(name);
+        var stopped = new AtomicBoolean();
+        senders.nodes.ports(name).writes().tickets().handOver(millis(10_000), () -> stopped.set(true));
+        while (!stopped.get()) {
+            senders.world.runFor(millis(10));
+        }
+        node.crash();
+    }
+
+    private Stream<String> others() {
+        return senders.all.stream().filter(node -> !node.equals(senders.victim));
+    }
+
     private void crashAllAroundARefusal(int ms) {
-        senders.all.stream()
-                .filter(node -> !node.equals(senders.victim))
-                .forEach(node -> senders.world.node(node).crash());
+        others().forEach(node -> senders.world.node(node).crash());
         senders.refuse(report("car", 1));
         senders.world.runFor(millis(ms));
         victim.crash();

@@ -29,16 +29,22 @@ public final class LastWord {
     }
 
     private void look() {
-        if (isSaid() || isUnheard()) {
-            then.run();
-        } else {
+        if (!isSaid() && !isUnheard()) {
             env.schedule(Sieve.TICK_NANOS, this::look);
+        } else if (hasReadAll() && !voice.book.hasAnyOpen()) {
+            voice.bequeath(then);
+        } else {
+            then.run();
         }
+    }
+
+    private boolean hasReadAll() {
+        return voice.intake().handedNanos() - startNanos >= 0;
     }
 
     private boolean isSaid() {
         boolean isPatient = env.nanos() - startNanos < patienceNanos;
-        if (isPatient && (voice.intake().handedNanos() - startNanos < 0 || voice.book.hasAnyThatMayClose())) {
+        if (isPatient && (!hasReadAll() || voice.book.hasAnyThatMayClose())) {
             return false;
         }
         return !voice.book.hasChangedSince(voice.heardNanos());

@@ -14,9 +14,11 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +35,15 @@ public final class Speakers {
     /** If cuts are further apart, the leader may have been the one that did not listen. */
     private static final long LISTENING_NANOS = MILLISECONDS.toNanos(120);
 
-    private record Speaking(String node, long incarnation) {}
+    private record Speaking(String node, long incarnation) {
+        static Speaking of(NodeRecord gateway) {
+            return new Speaking(gateway.getPeer().getNode(), gateway.getPeer().getIncarnation());
+        }
+
+        static Speaking before(Word word) {
+            return new Speaking(word.getNode(), word.getHeirOf());
+        }
+    }
 
     private static final class Speaker {
         final Word word;
@@ -84,6 +94,11 @@ public final class Speakers {
     /** Until then, a write may be missing that failed just before all nodes crashed. */
     private long forgottenUntilNanos;
 
+    /** The gateways that may have crashed with all others. Results are stale for them too, until each has an heir. */
+    private final Set<Speaking> vanished = new HashSet<>();
+
+    private long vanishedUntilNanos;
+
     /** Most voters elect a leader, but they need not be most members. */
     private boolean hasMajority;
 
@@ -107,7 +122,7 @@ public final class Speakers {
         ledNanos = nowNanos;
     }
 
-    /** Takes whether the committed state knows this process, and not only an earlier one of its node */
+    /** Takes whether the committed state knows this process, and not only an earlier one of its node. */
     public void onElected(boolean isAdmitted) {
         isFirstSinceStart = !isAdmitted;
         inherited = false;
@@ -127,6 +142,7 @@ public final class Speakers {
         var process = new Speaking(word.getNode(), word.getIncarnation());
         Speaker before = speakers.get(process);
         if (before == null) {
+            vanished.remove(Speaking.before(word));
             speakers.values().removeIf(speaker -> nowNanos - speaker.heardNanos > 2 * Freshness.LAPSE_NANOS);
         } else if (!before.assumed && word.getSaidNanos() - before.word.getSaidNanos() <= 0) {
             return false;
@@ -170,11 +186,12 @@ public final class Speakers {
         } else if (mayBeCutOff(nowNanos)) {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), nowNanos - majorityNanos));
         }
-        if (forgottenUntilNanos - nowNanos > 0) {
+        long forgottenNanos = forgottenNanos(nowNanos);
+        if (forgottenNanos > 0) {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), Freshness.LAPSE_NANOS))
                     .setOverdue(true);
             if (state.configuration().level() >= Level.SEVEN) {
-                commit.setForgottenNanos(forgottenUntilNanos - nowNanos);
+                commit.setForgottenNanos(forgottenNanos);
             }
         }
         lateStandbys.clear();
@@ -186,6 +203,13 @@ public final class Speakers {
         });
         commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
         return notice;
+    }
+
+    private long forgottenNanos(long nowNanos) {
+        if (vanished.isEmpty() || vanishedUntilNanos - nowNanos <= 0) {
+            return forgottenUntilNanos - nowNanos;
+        }
+        return vanishedUntilNanos - nowNanos;
     }
 
     /** A node that has fallen silent may be with the majority, until that has answered again. */
@@ -238,21 +262,28 @@ public final class Speakers {
                 : state.commit().getSettled();
     }
 
-    /** A gateway that stops cleanly has drained first, and has handed its tickets over or noted them. */
-    private boolean haveAllCrashed(ClusterState state) {
-        List<NodeRecord> gateways = state.configuration().gateways();
-        return isFirstSinceStart
-                && gateways.stream().anyMatch(gateway -> gateway.getDrain() == NodeRecord.Drain.NONE)
-                && gateways.stream()
-                        .map(NodeRecord::getPeer)
-                        .noneMatch(peer -> speakers.containsKey(new Speaking(peer.getNode(), peer.getIncarnation())));
+    /**
+     * A gateway that stops cleanly has drained first, and has handed its tickets over or noted them. The last ones to stop cannot
+     * drain, so their heirs speak for them.
+     */
+    private void findVanished(List<NodeRecord> gateways) {
+        vanished.clear();
+        vanishedUntilNanos = plannedNanos + Freshness.LAPSE_NANOS;
+        if (isFirstSinceStart && gateways.stream().map(Speaking::of).noneMatch(speakers::containsKey)) {
+            gateways.stream()
+                    .filter(gateway -> gateway.getDrain() == NodeRecord.Drain.NONE)
+                    .map(Speaking::of)
+                    .forEach(vanished::add);
+            speakers.values().forEach(speaker -> vanished.remove(Speaking.before(speaker.word)));
+        }
     }
 
     /** The last leader's words count as heard when that leader last was. */
     private void inherit(ClusterState state) {
         inherited = true;
         ClearCommit last = state.commit().getClear();
-        forgottenUntilNanos = plannedNanos + (haveAllCrashed(state) ? Freshness.LAPSE_NANOS : last.getForgottenNanos());
+        forgottenUntilNanos = plannedNanos + last.getForgottenNanos();
+        findVanished(state.configuration().gateways());
         last.getWordsList().forEach(word -> onWord(word, plannedNanos));
         for (NodeRecord gateway : state.configuration().gateways()) {
             Word word = Word.newBuilder()
@@ -261,8 +292,7 @@ public final class Speakers {
                     .setSaidTime(clearedTime(state))
                     .build();
             speakers.putIfAbsent(
-                    new Speaking(word.getNode(), word.getIncarnation()),
-                    new Speaker(word, state.commit().hasClear() ? plannedNanos : ledNanos, true));
+                    Speaking.of(gateway), new Speaker(word, state.commit().hasClear() ? plannedNanos : ledNanos, true));
         }
     }
 }

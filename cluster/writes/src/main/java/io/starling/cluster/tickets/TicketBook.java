@@ -150,6 +150,10 @@ public final class TicketBook {
                 .toList();
     }
 
+    synchronized boolean hasAnyOpen() {
+        return pages.values().stream().anyMatch(page -> !page.open.isEmpty());
+    }
+
     /** Whether some ticket is open, or has rows that the sieve may yet find. */
     synchronized boolean hasAnyThatMayClose() {
         dropLapsed(env.nanos());

@@ -4,7 +4,9 @@ import io.starling.cluster.cuts.ClusterClock;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.wire.CutNotice;
+import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes a node's word. Two actors share it, so that the word still leaves if one is stuck. Any thread may call it. */
@@ -13,10 +15,17 @@ public final class Voice {
     public final TicketBook book;
 
     private final Env env;
+    private volatile Keeper keeper = (spaces, then) -> then.run();
+    private volatile long heirOf;
     private volatile Intake intake;
     private volatile Runnable onCalled = () -> {};
     private volatile long echoedUntilNanos;
     private final AtomicLong heardNanos;
+
+    /** Keeps the tickets of a process that stops cleanly for the node's next one. Any thread may call it. */
+    public interface Keeper {
+        void keep(List<SpaceWord> spaces, Runnable then);
+    }
 
     public Voice(Env env) {
         this.env = env;
@@ -29,6 +38,17 @@ public final class Voice {
     public void attach(Intake next) {
         intake = next;
         next.whenCalled(() -> onCalled.run());
+    }
+
+    /** Takes too the incarnation whose tickets the book has got from that keeper, or 0. */
+    public void attach(Keeper next, long predecessor) {
+        keeper = next;
+        heirOf = predecessor;
+    }
+
+    /** No ticket may be open, and none may follow. */
+    void bequeath(Runnable then) {
+        keeper.keep(word(env.nanos()).getSpacesList(), then);
     }
 
     /** As {@link Intake#whenCalled}, for whichever is attached. */
@@ -46,6 +66,7 @@ public final class Voice {
         Word.Builder word = Word.newBuilder()
                 .setNode(env.self().node())
                 .setIncarnation(env.incarnation())
+                .setHeirOf(heirOf)
                 .setSaidNanos(now)
                 .setSaidTime(clock.micros(now))
                 .setAgeNanos(Math.max(0, now - handedNanos));
