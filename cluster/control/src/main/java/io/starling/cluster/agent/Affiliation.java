@@ -59,8 +59,8 @@ final class Affiliation {
         check(
                 level < Level.SEVEN || named != 0 || noted != 0,
                 "This node's folder has the data of cluster %1$s, but the node has no note that it ran there, so the folder"
-                        + " may be of an earlier cluster. If that is the id which `starling init` printed, start the node"
-                        + " with --cluster-id %1$s. To keep the note %2$s, set XDG_STATE_HOME to a lasting folder.",
+                        + " may be of an earlier cluster. If that is the id which `starling init` or `recover` printed,"
+                        + " start the node with --cluster-id %1$s. To keep the note %2$s, set XDG_STATE_HOME to a lasting folder.",
                 ClusterId.text(stored),
                 notes.place(noteName()));
     }

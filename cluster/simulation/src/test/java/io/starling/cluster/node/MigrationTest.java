@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Three nodes of release 0.6.0 were killed. All cars had entered the fence "depot" when the third went, and had moved on to
@@ -183,11 +184,20 @@ class MigrationTest {
     /** Only the committed state says where such copies end. Nodes that no poll reaches stay in it. */
     @Test
     void recoverRefusesFoldersOfFormatOneAndAdvisesTheBackup() {
+        assertThat(refusalOfFormatOne()).endsWith("Restore a backup.");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K17: a recovery cannot convert copies of format 1", withExceptions = AssertionError.class)
+    void recoverTakesFoldersOfFormatOneToo() {
+        assertThat(refusalOfFormatOne()).isEmpty();
+    }
+
+    private String refusalOfFormatOne() {
         var old = new Disaster(nodes, new OldFolders(world, Path.of("../../cli/src/test/formats/0.3.0/data.zip")));
         world.network().tap((from, to, message) -> message.getMember().hasPoll() ? null : message);
         old.names.forEach(old::start);
-
-        assertThat(old.look(old.names.get(0)).getRefusal()).endsWith("Restore a backup.");
+        return old.look(old.names.get(0)).getRefusal();
     }
 
     private void runReleaseBefore() {
