@@ -1,6 +1,7 @@
 package io.starling.cli.backup;
 
 import io.grpc.Status;
+import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.client.Export;
 import io.starling.client.StarlingClient;
@@ -47,22 +48,30 @@ public final class Backups {
         return retrying(() -> saveOnce(client, file, folder, progress), progress);
     }
 
-    /** Passes on the parts of an export. If that breaks off, those of another follow. */
-    static void scan(Supplier<Export> exports, PartReader parts) throws IOException {
+    /** Passes on the parts of an export. If that breaks off, those of another follow. It waits for its turn among other exports. */
+    static void scan(Supplier<Export> exports, PartReader parts, Consumer<String> progress) throws IOException {
         try {
-            retrying(
-                    () -> {
-                        try (Export export = exports.get()) {
-                            for (ExportPart part = export.next(); part != null; part = export.next()) {
-                                parts.read(part);
-                            }
-                        }
-                        return true;
-                    },
-                    progress -> {});
+            while (!retrying(() -> scanOnce(exports, parts), progress)) {
+                progress.accept("Waiting to read the cluster, which is busy with other backups or restores");
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IOException("The restore was interrupted. It is safe to run it again", e);
+        }
+    }
+
+    /** Returns false if other exports have left it no room for as long as the client's timeout. */
+    private static boolean scanOnce(Supplier<Export> exports, PartReader parts) throws IOException, InterruptedException {
+        try (Export export = exports.get()) {
+            for (ExportPart part = export.next(); part != null; part = export.next()) {
+                parts.read(part);
+            }
+            return true;
+        } catch (StarlingException e) {
+            if (String.valueOf(e.getMessage()).contains(Exports.BUSY)) {
+                return false;
+            }
+            throw e;
         }
     }
 

@@ -1,18 +1,19 @@
 package io.starling.cli.backup;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.StoredObject;
 import io.starling.client.StarlingClient;
 import io.starling.model.Restores;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Finds the visits that a space has and a backup lacks. At a fence with a wait they would outlast the backup's report, and a table
@@ -25,21 +26,27 @@ final class EndedVisits {
     /** Those of them that the space has alike. */
     private final Set<String> shared = new HashSet<>();
 
-    private final SetMultimap<String, String> visitedById = HashMultimap.create();
+    /** It may have millions of ids, so the lists are small, and share their names. */
+    private final Map<String, List<String>> visitedById = new HashMap<>();
 
     /** Comes after the backup's fences have been put. */
-    EndedVisits(StarlingClient client, SavedSpace saved) throws IOException {
+    EndedVisits(StarlingClient client, SavedSpace saved, Consumer<String> progress) throws IOException {
         patient = Map.copyOf(Maps.filterValues(saved.puts, fence -> fence.getLeaveAfterSeconds() > 0));
         if (!patient.isEmpty()) {
-            Backups.scan(client::export, this::add);
+            Backups.scan(client::export, this::add, progress);
         }
     }
 
     private void add(ExportPart part) throws IOException {
         for (StoredObject object : part.getObjectsList()) {
-            object.getVisitsList().stream()
-                    .filter(visit -> patient.containsKey(visit.getFence()))
-                    .forEach(visit -> visitedById.put(object.getId(), visit.getFence()));
+            List<String> visited = object.getVisitsList().stream()
+                    .map(visit -> patient.get(visit.getFence()))
+                    .filter(Objects::nonNull)
+                    .map(Fence::getName)
+                    .toList();
+            if (!visited.isEmpty()) {
+                visitedById.put(object.getId(), List.copyOf(visited));
+            }
         }
         BackupFile.puts(part).forEach((name, live) -> {
             Fence saved = patient.get(name);
@@ -51,6 +58,6 @@ final class EndedVisits {
     }
 
     StoredObject addTo(StoredObject saved) {
-        return Restores.withEndedVisits(saved, Sets.intersection(visitedById.get(saved.getId()), shared));
+        return Restores.withEndedVisits(saved, visitedById.getOrDefault(saved.getId(), List.of()).stream().filter(shared::contains).toList());
     }
 }

@@ -12,11 +12,13 @@ import io.starling.api.v1.StoredObject;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.ledger.catalog.Lineage;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Where the data in a cluster's spaces have come from, before a restore writes into them. */
@@ -38,17 +40,26 @@ public final class Holdings {
     }
 
     /** Those of all spaces that the client may see. */
-    public static Holdings ofAll(StarlingClient admin) throws IOException {
+    public static Holdings ofAll(StarlingClient admin, Collection<SavedSpace> saved, Consumer<String> progress) throws IOException {
         var holdings = new Holdings(new Target(admin.status().join()));
-        Backups.scan(admin::exportAll, holdings::add);
+        if (holdings.target.status.getSpacesCount() > 1 || !saved.stream().allMatch(holdings::isOfOwnSpace)) {
+            Backups.scan(admin::exportAll, holdings::add, progress);
+        }
         return holdings;
     }
 
     /** Those of the client's space. */
-    public static Holdings ofOne(StarlingClient client) throws IOException {
+    public static Holdings ofOne(StarlingClient client, SavedSpace saved, Consumer<String> progress) throws IOException {
         var holdings = new Holdings(new Target(client.status().join()));
-        Backups.scan(client::export, holdings::add);
+        if (!holdings.isOfOwnSpace(saved)) {
+            Backups.scan(client::export, holdings::add, progress);
+        }
         return holdings;
+    }
+
+    /** Nothing that a space holds casts doubt on its own backup, so that needs no export. */
+    private boolean isOfOwnSpace(SavedSpace saved) {
+        return target.wrote(saved.id);
     }
 
     private void add(ExportPart part) throws IOException {

@@ -143,7 +143,7 @@ public final class Restore {
             Set<Cause> overruled,
             Consumer<String> progress)
             throws IOException {
-        return run(client, saved, checked, Holdings.ofOne(client), overruled, progress);
+        return run(client, saved, checked, Holdings.ofOne(client, saved, progress), overruled, progress);
     }
 
     /** The same, where the holdings of the client's space have been read. */
@@ -185,7 +185,7 @@ public final class Restore {
         boolean beforeRecovery = standing == Outcome.DUPLICATE && !target.wrote(saved.id);
         // Fences come first, so that the objects' visits find them.
         FenceLoad fences = writeFences(standing, progress);
-        var ended = new EndedVisits(client, saved);
+        var ended = new EndedVisits(client, saved, progress);
         var objects = new Tally(client, false);
         var others = new Tally(client, false);
         saved.parts.read(part -> {
@@ -209,7 +209,7 @@ public final class Restore {
         others.finish();
         if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)
                 && (conclude() || beforeRecovery || unnotedUntil > 0)) {
-            nameLacking(beforeRecovery);
+            nameLacking(beforeRecovery, progress);
         }
         if (standing != Outcome.DUPLICATE && !target.wrote(saved.id)) {
             saved.firstShards.unorderedFences().forEach(name -> leftOut.add(new LeftOut(Cause.REORDERED_FENCE, name)));
@@ -285,7 +285,7 @@ public final class Restore {
     }
 
     /** Names the objects that the file lacks, and that may be from backups or from a cluster which it descends from. */
-    private void nameLacking(boolean beforeRecovery) throws IOException {
+    private void nameLacking(boolean beforeRecovery, Consumer<String> progress) throws IOException {
         Lineage lineage = saved.lineage();
         Set<String> ids = new HashSet<>();
         Backups.scan(
@@ -296,9 +296,9 @@ public final class Restore {
                                 && !each.getPartialSourcesList().contains(saved.id))
                         .filter(each -> lineage.doubtsAny(each.getSourcesList())
                                 || lineage.doubtsAny(each.getPartialSourcesList())
-                                || ((beforeRecovery || unnotedUntil > 0) && wasPresentBefore(each))
+                                || ((beforeRecovery || (unnotedUntil > 0 && each.getReported() <= unnotedUntil)) && wasPresentBefore(each))
                                 || (unnotedUntil > 0 && isMarked(each) && each.getSourcesCount() == 0))
-                        .forEach(each -> ids.add(each.getId())));
+                        .forEach(each -> ids.add(each.getId())), progress);
         saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
         ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
     }

@@ -87,7 +87,7 @@ public final class RestoreCommand implements Callable<Integer> {
         ServerOptions target = server.space.isEmpty() ? server.in(summary.space()) : server;
         Holdings held;
         try (var client = target.connect()) {
-            held = Holdings.ofOne(client);
+            held = Holdings.ofOne(client, saved, Output.progress());
         }
         List<Restore.LeftOut> ended = server.space.isEmpty() ? new EndedSpaces(held).inOwnSpace(saved) : List.of();
         List<Restore.LeftOut> refused = ended.isEmpty() ? unordered(held, held.ownSpace(), saved) : ended;
@@ -97,7 +97,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private int restoreCluster(Map<String, SavedSpace> saved, BackupFile.Summary summary) throws IOException {
         Holdings held;
         try (var admin = server.connect()) {
-            held = Holdings.ofAll(admin);
+            held = Holdings.ofAll(admin, saved.values(), Output.progress());
         }
         List<Restore.LeftOut> named = new ArrayList<>(new EndedSpaces(held).among(saved, summary));
         List<SavedSpace> lasting = new ArrayList<>();

@@ -155,6 +155,19 @@ class OldBackupsTest {
     }
 
     @Test
+    void itNamesNoObjectThatHasReportedSinceThen() throws Exception {
+        try (var node = node("target");
+                var source = node("source")) {
+            restoreUnnoted(node, "lasting");
+            report(node.client, "own");
+            report(source.client, "lasting");
+            save(source.client, "later");
+
+            assertThat(run(node.client, "later", progress -> {})).isEmpty();
+        }
+    }
+
+    @Test
     void aBackupFromBeforeAnUnnotedRestoreRevivesNothing() throws Exception {
         try (var node = node("source")) {
             report(node.client, "ended");
