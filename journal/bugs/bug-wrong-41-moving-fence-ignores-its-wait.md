@@ -18,3 +18,15 @@ Objects meet editions lazily, which has two consequences:
 **Cost.** Shrinking a fence that has a wait now delays the leaves by that wait.
 
 **Test.** `MovingFencesTest`, of whose ten cases seven fail without the fix.
+
+## A silent object that met two changes late
+
+**Found by** the independent test of restores and fences, run by a model. It compared a table of 500 objects, whose scan is always behind, with the oracle. `RandomFencesTest` does that only without waits or expiries.
+
+**How it showed.** An object fell silent in a new fence, and its wait ran out before the scan came to it. A second change then treated it as a member. It got a further visit on a new channel, stayed for a longer wait, or left with the reason `fence`.
+
+**Cause.** Between two editions, `Judge` ended only the waits of objects that were outside.
+
+**Fix.** From level 7 it ends every visit that was over by then, also before a deletion. Before, 887 pairs of an object and a fence differed in their kinds or reasons among 508,000 events, and now none.
+
+**Test.** `MovingFencesTest.oneThatFellSilentBetweenTwoChangesLeftThenThoughItMeetsThemLate`.

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import io.starling.api.Exports;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.GetReply;
@@ -173,7 +174,7 @@ final class Reads {
 
     private void hold(ExportAsk ask, ExportResult.Builder result) {
         if (exports.size() >= MOST_EXPORTS && !exports.containsKey(ask.getToken())) {
-            result.setFailure("it already serves " + MOST_EXPORTS + " exports");
+            result.setFailure(Exports.BUSY + MOST_EXPORTS + " exports");
             return;
         }
         Export export = exports.computeIfAbsent(ask.getToken(), token -> new Export(ask));

@@ -197,25 +197,23 @@ final class Judge {
 
     private void meetNext(Edition edition) {
         Edition last = edition.previous();
-        int visit = exact && edition.shape != null ? visits.find(object.slot, edition.fence) : Visits.NONE;
+        int visit = exact ? visits.find(object.slot, edition.fence) : Visits.NONE;
         if (visit == Visits.NONE || last == null) {
             meet(edition);
         } else if (hasLeftBetween(visit, last, edition)) {
-            leave(visit, last, Reason.FENCE, new Sighting(object.state, snapshot / 1000));
+            dwellIfDue(visit, last);
+            leave(visit, last, Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
             meet(edition);
-        } else if (last.channel.equals(edition.channel)) {
+        } else if (edition.shape == null || last.channel.equals(edition.channel)) {
             meet(edition);
         } else {
             changeChannel(visit, last, edition);
         }
     }
 
-    /** An object that meets both editions late has had no timer for its wait. */
+    /** An object that meets both editions late has had no timer for its wait, or for its expiry. */
     private boolean hasLeftBetween(int visit, Edition last, Edition next) {
-        return editionsMove
-                && visits.has(visit, Visits.LEAVING)
-                && last.snapshot < next.snapshot
-                && leaveDue(visit, last) <= servedAt(next);
+        return editionsMove && last.snapshot < next.snapshot && leaveDue(visit, last) <= servedAt(next);
     }
 
     /** When it came, by {@link #served}. */
@@ -323,13 +321,7 @@ final class Judge {
             next = visits.next(visit);
             Edition edition = editionOf(visit);
             long end = leaveDue(visit, edition);
-            if (dwellDue(visit, edition) <= snapshot) {
-                visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
-                write(
-                        visit,
-                        edition,
-                        event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, snapshot / 1000)));
-            }
+            dwellIfDue(visit, edition);
             if (end <= served) {
                 Visits.Departure departure = visits.departure(visit);
                 if (departure != null) {
@@ -339,6 +331,16 @@ final class Judge {
                 }
             }
         }
+    }
+
+    private void dwellIfDue(int visit, Edition edition) {
+            if (dwellDue(visit, edition) <= snapshot) {
+                visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
+                write(
+                        visit,
+                        edition,
+                        event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, snapshot / 1000)));
+            }
     }
 
     /** Reads the object again after a write or the expiry of a mark. Returns whether it has a new report or removal. */

@@ -3,10 +3,12 @@ package io.starling.cluster.ledger.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.table.BackedUpTable.Backup;
 import io.starling.model.Restores;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores across a break in a cluster's history. */
 class BackupsAfterRecoveryTest {
@@ -105,6 +107,22 @@ class BackupsAfterRecoveryTest {
 
         assertThat(second.restore(older)).containsExactly("car");
         assertThat(second.object("car").getMarksList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K62: a table notes the upgrade only at its next write", withExceptions = AssertionError.class)
+    void aLateFirstWriteAfterTheUpgradeCastsNoDoubtOnEarlierBackups() {
+        second.steps.rows.format = 5;
+        second.write(REPORT + 1);
+        second.steps.rows.format = Level.SEVEN;
+        second.write();
+        Backup afterTheUpgrade = first.backup();
+
+        second.write(REPORT + 2);
+
+        try (TableImage image = second.steps.rows.table.image()) {
+            assertThat(image.unnotedUntil()).isLessThan(afterTheUpgrade.id().getSnapshot());
+        }
     }
 
     @Test

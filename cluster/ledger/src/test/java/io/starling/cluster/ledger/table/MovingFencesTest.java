@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fence that follows a lorry, and waits 30 s for its escort. */
 class MovingFencesTest {
@@ -95,10 +96,7 @@ class MovingFencesTest {
                 SECOND,
                 moveTo(1),
                 moveTo(2),
-                moveTo(3),
-                FenceOp.newBuilder()
-                        .setDelete(FenceDelete.newBuilder().setName("convoy").setVersion(++version))
-                        .build());
+                moveTo(3), deletion());
 
         assertThat(events).map(FenceEvent::getKind).containsExactly(ENTER, LEAVE);
     }
@@ -106,12 +104,7 @@ class MovingFencesTest {
     @ParameterizedTest(name = "away for {0} s, of which {1} s were an outage")
     @CsvSource({"29, 0, false", "30, 0, true", "60, 31, false"})
     void anObjectThatMeetsBothMovesLateIsJudgedByTheirTimes(long away, long down, boolean leaves) {
-        table.take(
-                table.after(1000).build(),
-                List.of(),
-                IntStream.range(0, 5000)
-                        .mapToObj(id -> TestTable.parse("id:'%d' seq:1 lon:9 lat:9".formatted(id)))
-                        .toList());
+        slowDownTheScan();
         enter();
 
         change(SECOND, moveTo(2));
@@ -122,6 +115,38 @@ class MovingFencesTest {
         assertThat(table.events)
                 .map(FenceEvent::getKind)
                 .isEqualTo(leaves ? List.of(ENTER, LEAVE, ENTER) : List.of(ENTER));
+    }
+
+    @ParameterizedTest(name = "the fence is then deleted: {0}")
+    @ValueSource(booleans = {false, true})
+    void oneThatFellSilentBetweenTwoChangesLeftThenThoughItMeetsThemLate(boolean deleted) {
+        slowDownTheScan();
+        report("seq:1 lon:1 lat:1 ttl_seconds:5");
+        change(SECOND, moveTo(1));
+
+        convoy.setLeaveAfterSeconds(3600).setChannel("trial");
+        change(60 * SECOND, deleted ? deletion() : moveTo(1));
+        assertThat(table.events).as("before the scan has come to it").isEmpty();
+        IntStream.range(0, 10).forEach(i -> change(SECOND));
+
+        assertThat(table.events)
+                .extracting(FenceEvent::getKind, FenceEvent::getReason)
+                .containsExactly(tuple(ENTER, Reason.FENCE), tuple(LEAVE, Reason.EXPIRED));
+    }
+
+    private void slowDownTheScan() {
+        table.take(
+                table.after(1000).build(),
+                List.of(),
+                IntStream.range(0, 5000)
+                        .mapToObj(id -> TestTable.parse("id:'%d' seq:1 lon:9 lat:9".formatted(id)))
+                        .toList());
+    }
+
+    private FenceOp deletion() {
+        return FenceOp.newBuilder()
+                .setDelete(FenceDelete.newBuilder().setName("convoy").setVersion(++version))
+                .build();
     }
 
     private void enter() {
