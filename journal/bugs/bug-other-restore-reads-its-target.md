@@ -28,3 +28,8 @@ The refusal is told by its words. It shares its code with an outage, which must 
 ## What cannot be mended
 
 A backup of 0.7.0 whose fleet counts `seq` by the clock has the very fields of one of 0.6.0, as a dump of both showed. Ids that two files share or lack prove nothing, since a fleet may take new ids for each trip. So only the operator can say that two such files are unrelated, and `--merge` stays.
+
+## Open: a quiet shard's late first write (K63)
+
+A table takes its first row of level 6 or later for the time of the upgrade. In a small cluster a shard can sleep for long, and its first write then casts doubt on all spaces, even new ones. That errs towards a refusal.
+To doubt only the spaces that have ids there would miss those that had only fences. The cure is to note the first *step* of level 7, in a way that all copies are proved to share.

@@ -61,7 +61,8 @@ public final class Backups {
     }
 
     /** Returns false if other exports have left it no room for as long as the client's timeout. */
-    private static boolean scanOnce(Supplier<Export> exports, PartReader parts) throws IOException, InterruptedException {
+    private static boolean scanOnce(Supplier<Export> exports, PartReader parts)
+            throws IOException, InterruptedException {
         try (Export export = exports.get()) {
             for (ExportPart part = export.next(); part != null; part = export.next()) {
                 parts.read(part);

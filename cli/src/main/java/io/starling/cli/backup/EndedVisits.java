@@ -58,6 +58,10 @@ final class EndedVisits {
     }
 
     StoredObject addTo(StoredObject saved) {
-        return Restores.withEndedVisits(saved, visitedById.getOrDefault(saved.getId(), List.of()).stream().filter(shared::contains).toList());
+        return Restores.withEndedVisits(
+                saved,
+                visitedById.getOrDefault(saved.getId(), List.of()).stream()
+                        .filter(shared::contains)
+                        .toList());
     }
 }

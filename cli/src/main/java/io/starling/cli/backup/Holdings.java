@@ -40,7 +40,8 @@ public final class Holdings {
     }
 
     /** Those of all spaces that the client may see. */
-    public static Holdings ofAll(StarlingClient admin, Collection<SavedSpace> saved, Consumer<String> progress) throws IOException {
+    public static Holdings ofAll(StarlingClient admin, Collection<SavedSpace> saved, Consumer<String> progress)
+            throws IOException {
         var holdings = new Holdings(new Target(admin.status().join()));
         if (holdings.target.status.getSpacesCount() > 1 || !saved.stream().allMatch(holdings::isOfOwnSpace)) {
             Backups.scan(admin::exportAll, holdings::add, progress);
@@ -49,7 +50,8 @@ public final class Holdings {
     }
 
     /** Those of the client's space. */
-    public static Holdings ofOne(StarlingClient client, SavedSpace saved, Consumer<String> progress) throws IOException {
+    public static Holdings ofOne(StarlingClient client, SavedSpace saved, Consumer<String> progress)
+            throws IOException {
         var holdings = new Holdings(new Target(client.status().join()));
         if (!holdings.isOfOwnSpace(saved)) {
             Backups.scan(client::export, holdings::add, progress);

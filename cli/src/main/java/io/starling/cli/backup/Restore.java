@@ -296,9 +296,11 @@ public final class Restore {
                                 && !each.getPartialSourcesList().contains(saved.id))
                         .filter(each -> lineage.doubtsAny(each.getSourcesList())
                                 || lineage.doubtsAny(each.getPartialSourcesList())
-                                || ((beforeRecovery || (unnotedUntil > 0 && each.getReported() <= unnotedUntil)) && wasPresentBefore(each))
+                                || ((beforeRecovery || (unnotedUntil > 0 && each.getReported() <= unnotedUntil))
+                                        && wasPresentBefore(each))
                                 || (unnotedUntil > 0 && isMarked(each) && each.getSourcesCount() == 0))
-                        .forEach(each -> ids.add(each.getId())), progress);
+                        .forEach(each -> ids.add(each.getId())),
+                progress);
         saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
         ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
     }

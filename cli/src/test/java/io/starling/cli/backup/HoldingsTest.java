@@ -33,7 +33,8 @@ class HoldingsTest {
 
     private final AtomicInteger exports = new AtomicInteger();
     private final AtomicInteger waits = new AtomicInteger();
-    private final Server server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+    private final Server server = NettyServerBuilder.forAddress(
+                    new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(new BusyGateway())
             .build();
 
@@ -43,7 +44,10 @@ class HoldingsTest {
     private final class BusyGateway extends StarlingGrpc.StarlingImplBase {
         @Override
         public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
-            replies.onNext(ClusterStatus.newBuilder().setLevel(Level.SIX).setClusterId(Long.toHexString(CLUSTER)).build());
+            replies.onNext(ClusterStatus.newBuilder()
+                    .setLevel(Level.SIX)
+                    .setClusterId(Long.toHexString(CLUSTER))
+                    .build());
             replies.onCompleted();
         }
 
@@ -53,7 +57,8 @@ class HoldingsTest {
             exports.incrementAndGet();
             if (waits.get() < BUSY_FOR) {
                 parts.onError(Status.UNAVAILABLE
-                        .withDescription("The export cannot go on at node a: it already serves 2 exports. Start it again.")
+                        .withDescription(
+                                "The export cannot go on at node a: it already serves 2 exports. Start it again.")
                         .asException());
             } else {
                 parts.onNext(ExportPart.newBuilder().setSnapshot(1).build());
@@ -91,11 +96,16 @@ class HoldingsTest {
     }
 
     private StarlingClient connect(Duration timeout) throws IOException {
-        return StarlingClient.connect(ClientOptions.servers("127.0.0.1:" + server.start().getPort()).pinned(true).timeout(timeout));
+        return StarlingClient.connect(
+                ClientOptions.servers("127.0.0.1:" + server.start().getPort())
+                        .pinned(true)
+                        .timeout(timeout));
     }
 
     private SavedSpace backupOf(long cluster) throws IOException {
-        Path file = HandMadeBackup.write(folder, ExportPart.newBuilder().setCluster(cluster).setSnapshot(1).build());
+        Path file = HandMadeBackup.write(
+                folder,
+                ExportPart.newBuilder().setCluster(cluster).setSnapshot(1).build());
         return SavedSpace.allIn(file).get(SpaceRules.DEFAULT);
     }
 }

@@ -334,13 +334,13 @@ final class Judge {
     }
 
     private void dwellIfDue(int visit, Edition edition) {
-            if (dwellDue(visit, edition) <= snapshot) {
-                visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
-                write(
-                        visit,
-                        edition,
-                        event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, snapshot / 1000)));
-            }
+        if (dwellDue(visit, edition) <= snapshot) {
+            visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
+            write(
+                    visit,
+                    edition,
+                    event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, snapshot / 1000)));
+        }
     }
 
     /** Reads the object again after a write or the expiry of a mark. Returns whether it has a new report or removal. */

@@ -110,7 +110,9 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K62: a table notes the upgrade only at its next write", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K63: a table notes the upgrade only at its next write",
+            withExceptions = AssertionError.class)
     void aLateFirstWriteAfterTheUpgradeCastsNoDoubtOnEarlierBackups() {
         second.steps.rows.format = 5;
         second.write(REPORT + 1);

@@ -92,11 +92,7 @@ class MovingFencesTest {
     @Test
     void aDeletionFarAwayEndsAVisitThatBeganInItsStep() {
         report("seq:1 lon:1 lat:1");
-        List<FenceEvent> events = change(
-                SECOND,
-                moveTo(1),
-                moveTo(2),
-                moveTo(3), deletion());
+        List<FenceEvent> events = change(SECOND, moveTo(1), moveTo(2), moveTo(3), deletion());
 
         assertThat(events).map(FenceEvent::getKind).containsExactly(ENTER, LEAVE);
     }
