@@ -43,6 +43,18 @@ Stopping `ingest` and giving the word, as the manual says to, needs none of thes
 - Such a group's processes read a backlog's keys at each start, and wait for an offline partition then.
 - A frozen broker that held nothing of the topic made results stale for 2.6 s, against none before. A killed one cost nothing.
 
+## CPU against 0.7.0
+
+Each release read two million records as a new group, three times in turn, and its start counts. The broker and the node shared its four cores, and so did other work, so only large differences show.
+
+| Microseconds of `ingest` for a record | 0.7.0 | Now |
+|---|---|---|
+| One partition, where nothing is merged or checked | 8.1 to 12.6 | 8.5 to 12.7 |
+| 16 partitions | 19.2 to 20.1 | 13.1 to 13.7 |
+
+Under a live trickle in 16 partitions, the question at each poll shows. On a quieter machine and before this change, `ingest` took 0.75 and 0.81 cores for about 6,000 records a second, and 0.7.0 took 0.52 and 0.54.
+That was with one broker. Each further one adds a question to each poll, which was not measured.
+
 ## Tests
 
 `BrokerLayoutsTest`, `ReaderTest.withoutTheWordARecordThatWasSentForFewerPartitionsIsNotGivenOut` and `SettlingTest.aSlowProducerThatHadNoRecordsAtTheGroupsFirstStartIsSeenAtTheNext`.
