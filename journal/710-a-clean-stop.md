@@ -33,4 +33,7 @@ A line that was sent down an ended feed in the last 0.1 s made results stale aft
 
 Under writes on new connections and a fast feed, two stops of 0.7.0 applied six writes without a reply, and were stale for 12 and 15 s. Six stops of this release had neither, two of them beside nodes of 0.7.0.
 
+An independent test, run by a model, added TLS, tokens and gRPC streams. Three stops of gateways and two of a node that stands by answered every write that applied. One of them, of a cold node on saturated cores, was stale for 1.4 s.
+Behind a gateway of 0.7.0, two stops of such a node took 6 s, and 87 and 69 writes of gRPC streams applied without a reply.
+
 **What is left.** A write that crosses the close of its connection is never read, like one sent to a node that has gone. So is a gRPC message that crosses the end of its stream.

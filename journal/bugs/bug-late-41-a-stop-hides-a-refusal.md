@@ -11,3 +11,4 @@
 **Tests.** `LastWordTest.resultsAreStaleWithoutTheWriteHoweverLittleTimeTheNodeHas`, and `CleanStopTest.theStopHandsTheTicketsOverAfterTheLastCallerAndWaitsForThat` in `server`. Both fail without the fix.
 
 The finder's script needs a whole request to be refused on a kept connection. The node now serves such a request or has closed the connection, so that set-up fails. A copy that sends the write down the ended feed shows nothing.
+An independent test, run by a model, checked that copy: with the wait for the leader taken out, it shows this bug and stale-42.
