@@ -12,6 +12,7 @@
 The refusal is told by its words. It shares its code with an outage, which must still end the command, and nodes of 0.7.0 give it too.
 
 **What stays.** Another space's backup still needs an export. To spare it, `status` would have to tell each space's time of unnoted restores.
+Restoring 100 objects into one node with a million took 37 to 41 s, and 18 to 20 s with the command of 0.7.0 (three runs each in turn, on four cores of an overloaded machine).
 
 **Test.** `HoldingsTest`.
 
