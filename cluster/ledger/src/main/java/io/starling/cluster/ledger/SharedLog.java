@@ -91,6 +91,7 @@ final class SharedLog {
         writer = new SegmentWriter(env.disk());
         finished = new ArrayDeque<>(segments);
         segment = new Segment(finished.isEmpty() ? 1 : finished.getLast().number + 1);
+        loggedBytes = finished.isEmpty() ? 0 : finished.getLast().fileBytes;
         segmentStartNanos = env.nanos();
         syncStartNanos = segmentStartNanos;
         tickNanos = segmentStartNanos;
@@ -187,7 +188,7 @@ final class SharedLog {
         return Math.max(lastSyncNanos, syncing ? env.nanos() - syncStartNanos : 0);
     }
 
-    /** Since this process started. */
+    /** Since this process started. The segment that the start ended counts too, as its file stays however little it holds. */
     long loggedBytes() {
         return loggedBytes;
     }
