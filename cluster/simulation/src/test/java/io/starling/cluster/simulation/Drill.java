@@ -3,6 +3,7 @@ package io.starling.cluster.simulation;
 import static io.starling.cluster.sim.World.millis;
 import static java.util.stream.Collectors.joining;
 
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -128,12 +129,28 @@ final class Drill {
         return spans;
     }
 
-    /** Kills every node, starts them after two seconds, and returns whether any query is stale so long after that. */
-    boolean isStaleAfterARestartOfAll(int seconds) {
+    /** Kills every node, and starts them after two seconds. */
+    void restartAll() {
         world.nodes().forEach(SimNode::crash);
         world.runFor(2 * SECOND);
         faults.mend();
-        world.runFor(seconds * SECOND);
+    }
+
+    /** Runs so long. Returns whether writes were late by then, or a stale query lacks one that a fresh one would have. */
+    boolean isBehindAfter(long nanos) {
+        world.runFor(nanos - Freshness.STALE_NANOS);
+        long due = waits.newestApplied();
+        waits.take();
+        world.runFor(Freshness.STALE_NANOS);
+        Waits.Figures last = waits.take();
+        return last.applied() == 0
+                || last.unapplied() > 0
+                || millis(last.longestWrite()) > Freshness.STALE_NANOS
+                || waits.anyStaleBefore(due);
+    }
+
+    boolean isStaleAfter(long nanos) {
+        world.runFor(nanos);
         return waits.anyStale();
     }
 

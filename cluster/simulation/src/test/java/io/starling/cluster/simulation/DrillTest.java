@@ -2,6 +2,8 @@ package io.starling.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.env.Freshness;
+import io.starling.cluster.sim.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,9 +144,16 @@ class DrillTest {
         assertThat(drill.calm(4).citySeconds()).isZero();
     }
 
+    /** They are marked stale until any write that failed as the nodes died has lapsed, but must have caught up before. */
     @Test
     void resultsAreSoonFreshAfterARestartOfAll() {
-        assertThat(fiveNodes().isStaleAfterARestartOfAll(10)).isFalse();
+        Drill drill = fiveNodes();
+        long catchUpNanos = World.millis(10_000);
+        drill.restartAll();
+
+        assertThat(drill.isBehindAfter(catchUpNanos)).isFalse();
+        assertThat(drill.isStaleAfter(Freshness.LAPSE_NANOS - catchUpNanos + World.millis(CHECK_MILLIS)))
+                .isFalse();
     }
 
     @Test

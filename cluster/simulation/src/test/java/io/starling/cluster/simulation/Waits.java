@@ -38,6 +38,7 @@ final class Waits {
     private long longestStaleNanos;
     private long staleNanos;
     private int unapplied;
+    private long newestApplied;
 
     Waits(World world) {
         this.world = world;
@@ -47,6 +48,7 @@ final class Waits {
     /** Takes a write that was applied, and a query that should now show it. */
     void onApplied(long dueNanos, long snapshot, StandingQuery query) {
         ackNanos.add(world.nanos() - dueNanos);
+        newestApplied = Math.max(newestApplied, snapshot);
         if (query.version() > 0) {
             waiting.add(new Pair(dueNanos, snapshot, query));
         }
@@ -66,6 +68,15 @@ final class Waits {
 
     boolean anyStale() {
         return !staleSinceNanos.isEmpty();
+    }
+
+    /** The snapshot of the newest write that was applied. */
+    long newestApplied() {
+        return newestApplied;
+    }
+
+    boolean anyStaleBefore(long snapshot) {
+        return staleSinceNanos.keySet().stream().anyMatch(query -> query.exactThrough() < snapshot);
     }
 
     /** Ends a span and begins the next. What still waits counts in both. */
