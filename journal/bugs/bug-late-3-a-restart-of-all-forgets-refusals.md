@@ -30,3 +30,9 @@ The leader waits only until each gateway that was not drained has such an heir. 
 Heirs could replace the drains here. But then a node that stays off, or one that stopped on 0.7.0, would cost the 10 s.
 
 **Tests.** `RestartsTest.norDoesAStopOfOneNodeAfterAnother` fails without the fix. The three after it show that a refusal or a crash still counts.
+
+## The drill of a restart of all
+
+`DrillTest.resultsAreSoonFreshAfterARestartOfAll` wanted fresh results 10 s after the start, which this fix forbids. It now wants the same progress at 10 s: writes apply in time, and every query has those of 430 ms before. The mark itself must end within 150 ms of the lapse.
+
+To take the outage off the wait would have kept the test as it was. But a gateway can outlive the last cut and refuse a write just before it dies, and clocks can be wrong after a reboot. Both would be fresh too early.
