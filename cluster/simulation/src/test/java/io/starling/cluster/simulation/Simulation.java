@@ -503,6 +503,10 @@ final class Simulation {
         if (cluster.sharesMachines) {
             await(cluster::askStatus, cluster::isSpread, () -> "copies or votes share a machine: " + cluster.status());
         }
+        // A member that passed for an outsider would excuse late writes unnoticed.
+        if (cluster.names().stream().anyMatch(cluster::isOutsider)) {
+            throw new Violation(Promise.PROGRESS, "a node was never seen to get a view: " + cluster.status());
+        }
     }
 
     private void awaitRead(Consumer<Runnable> read) {
