@@ -85,9 +85,15 @@ class CommandsIT extends EndToEnd {
         assertThat(restored.get("van").getMarkExpiresOrThrow("held") - held)
                 .as("only a stall of the machine may prolong the mark")
                 .isBetween(0L, downMicros(target) - downBefore);
+        assertThat(restored.get("van").getExpiryOriginsOrThrow("held").getSnapshot())
+                .as("the backup that the expiry came from")
+                .isEqualTo(snapshot);
         restored.put(
                 "van",
-                restored.get("van").toBuilder().putMarkExpires("held", held).build());
+                restored.get("van").toBuilder()
+                        .putMarkExpires("held", held)
+                        .removeExpiryOrigins("held")
+                        .build());
         assertThat(restored).isEqualTo(saved);
         assertThat(starling.run("query --nearest 1,2 --all claimed" + secured + starling.token("read")))
                 .contains("\"van\"");
