@@ -37,7 +37,7 @@ Four seeds then fail after about a third of all changes of timing. The test is r
 
 ### Where the 400 ms go
 
-Traces of each plan in seeds 1, 3, 19 and 26 show this. Nothing was changed yet, since no single step would cure both causes.
+Traces of each plan in seeds 1, 3, 19 and 26 show this. [754](754-a-quicker-failover.md) has what was changed since, and corrects the second cause.
 
 | ms after the loss | What happens |
 |---|---|

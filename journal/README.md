@@ -8,7 +8,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | The ledger | [No primaries](100-a-ledger-without-primaries.md), [one log for a node](10-shared-log.md), [catching up by image](11-catch-up-by-image.md) or [from logs](381-catching-up-from-logs.md), [logs and images in place](233-logs-and-images-in-place.md), [a ceiling on memory](115-a-ceiling-in-every-row.md), [finding copies that differ](322-copies-that-differ.md), [clones](420-clones-are-compared-at-once.md) |
 | What a write means | [Versions for tags](315-versions-for-tags-and-marks.md), [forgetting](316-the-horizon-of-forgetting.md), [claims](230-claims-with-a-holder.md), [downtime and wrong clocks](320-downtime-and-wrong-clocks.md), [short stalls and marks' versions](377-three-wrong-answers-that-were-left.md), [time in doubt](440-time-in-doubt.md) [stands still](473-snapshot-time-stands-in-doubt.md), [late copies](321-late-copies.md), [proving a late write first](715-proving-a-late-write-first.md), [an unknown write's last snapshot](326-a-last-snapshot-for-unknown-writes.md) |
 | Flow control | [Links](380-backlog-and-precedence.md), [writes](391-flow-control-of-writes.md), [dead or slow](392-dead-or-slow.md), [feeds](401-feeds-that-follow-the-host.md), [results](411-late-results-are-merged.md), [leaving a dead node](413-leaving-a-dead-node.md), [what still feeds a stall](382-what-still-feeds-a-stall.md), [short CPU](477-what-takes-a-short-cpu.md), [a waking node](478-a-waking-node-on-full-links.md), [what fed a stall after that](480-being-late-makes-less-work.md), [a queue or a pause](481-queues-and-pauses-on-a-link.md), [pacing by late hosts](482-pacing-by-late-hosts.md), [dropped tags and HTTP credit](483-dropped-tags-and-http-credit.md), [what a restart sets off](580-what-a-restart-sets-off.md), [runs at 80%](581-runs-at-four-fifths.md) |
-| Faults | [A lost leader](490-a-lost-leader-hop-by-hop.md), [nothing waits for everything](491-nothing-waits-for-everything.md), [a lost majority](551-recovering-a-lost-majority.md), [what a lost leader sets off](590-what-a-lost-leader-sets-off.md), [repair and return](591-repair-and-return.md), [starts in a backlog](592-starts-in-a-backlog.md) |
+| Faults | [A lost leader](490-a-lost-leader-hop-by-hop.md), [nothing waits for everything](491-nothing-waits-for-everything.md), [a lost majority](551-recovering-a-lost-majority.md), [what a lost leader sets off](590-what-a-lost-leader-sets-off.md), [a quicker failover](754-a-quicker-failover.md), [repair and return](591-repair-and-return.md), [starts in a backlog](592-starts-in-a-backlog.md) |
 | Large clusters | [A reserve of hosts](520-a-reserve-of-hosts.md), [relays](56-relays.md) and [whom they wait for](521-the-second-steady-state.md), [what a small host pays](522-what-a-small-host-pays.md), [roles that grow](560-roles-on-separate-machines.md), [200 machines](562-the-check-on-200-machines.md), [the compiler on one core](620-the-compiler-on-one-core.md), [a gateway among 1,000 hosts](621-a-gateway-among-a-thousand-hosts.md), [the feed's pieces](622-pieces-of-the-feed.md), [no reserve on shared cores](623-no-reserve-on-shared-cores.md), [many large machines](660-what-limits-large-machines.md), [the last runs](661-the-last-runs-on-many-machines.md) |
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
 | Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a survey](610-hard-loads-surveyed.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |

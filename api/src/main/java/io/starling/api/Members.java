@@ -139,6 +139,20 @@ public class Members {
         return members;
     }
 
+    /** The distance of a nearest result's last member, or 0. It decodes no id. */
+    public final double farthestMeters() {
+        double[] farthest = {0};
+        forEachBlock(block -> {
+            for (int cell = 0; cell < Block.cells(block); cell++) {
+                if (Block.key(block, cell) != Block.NO_KEY) {
+                    int at = Block.slotAt(block, Block.slot(block, cell));
+                    farthest[0] = Math.max(farthest[0], withoutId(block, at, Block.key(block, cell)).meters);
+                }
+            }
+        });
+        return farthest[0];
+    }
+
     /** Returns those who left with the last change, which is given again, as they last were. */
     public final List<Member> left(ChangeList changes, int index) {
         return named(changes, index, ChangeList.LEFT);

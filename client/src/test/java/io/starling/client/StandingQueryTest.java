@@ -158,6 +158,22 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void aNearestQueryTellsAnotherGatewayHowFarItHasLooked() {
+        var change = Change.newBuilder()
+                .addMoved(member("a").clearId().setMeters(700))
+                .addMoved(member("b").clearId().setMeters(500));
+        streamOf(home).send(frame(snapshot + 5, change));
+        pass(50);
+
+        home.silent = true;
+        pass(200);
+        query.replace(Queries.nearest(2.3, 48.9, 3).build());
+        pass(50);
+
+        assertThat(streamOf(spare).watches).extracting(Watch::getLastMeters).containsExactly(700f, 0f);
+    }
+
+    @Test
     void leavesAGatewayThatSpeaksButDoesNotHear() {
         deaf.add(home);
         passUntil(

@@ -63,14 +63,15 @@ final class Placement {
             }
             return;
         }
-        // An equal share for each, so that an empty stream does not get all of a lost one's.
-        boolean many = homeless.size() > MOST_WAITING;
+        // An equal share for each, so that an empty stream does not get all of a lost one's. Other clients have lost
+        // theirs too, so even a few are part of a rush.
+        boolean rush = homeless.size() > MOST_WAITING || homeless.element().shownVersion != 0;
         // Streams that ended together come back one after another, and the first must leave the others their share.
         int share = streams.stream().allMatch(stream -> stream.isNew(now))
                 ? MOST_WAITING + openQueries / Math.max(1, wanted.size())
                 : Integer.MAX_VALUE;
         for (int turn = 0; !homeless.isEmpty() && !targets.isEmpty(); turn++) {
-            WatchStream target = many ? targets.get(turn % targets.size()) : leastLoaded(targets);
+            WatchStream target = rush ? targets.get(turn % targets.size()) : leastLoaded(targets);
             if (target.queries.size() >= share) {
                 targets.remove(target);
             } else if (homeless.element().shown.closed) {

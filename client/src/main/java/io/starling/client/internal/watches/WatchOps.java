@@ -13,10 +13,8 @@ import java.util.Arrays;
 final class WatchOps {
     static final int REQUEST_BYTES = 256 << 10;
 
-    /** Two tags and two lengths, and the field {@code since}. */
-    private static final int MOST_EXTRA_BYTES = 32;
-
-    private static final int SINCE_BYTES = 1 + Long.BYTES;
+    /** Two tags and two lengths. */
+    private static final int MOST_EXTRA_BYTES = 12;
 
     private byte[] bytes =
             WatchRequest.newBuilder().setEager(true).setPacked(true).build().toByteArray();
@@ -32,15 +30,15 @@ final class WatchOps {
         append(request);
     }
 
-    /** Takes an encoded {@link Watch}, and the snapshot at which the subscriber holds its result, or 0. */
-    void addWatch(byte[] watch, long since) {
-        int length = watch.length + (since == 0 ? 0 : SINCE_BYTES);
-        ensure(watch.length + MOST_EXTRA_BYTES);
+    /** Takes an encoded {@link Watch}, and one with only the fields that tell of the result which is held. */
+    void addWatch(byte[] watch, Watch held) {
+        int length = watch.length + held.getSerializedSize();
+        ensure(length + MOST_EXTRA_BYTES);
         begin(WatchRequest.OPS_FIELD_NUMBER, 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length);
         begin(WatchOp.WATCH_FIELD_NUMBER, length);
         append(watch);
-        if (since != 0) {
-            append(Watch.newBuilder().setSince(since).build().toByteArray());
+        if (length > watch.length) {
+            append(held.toByteArray());
         }
     }
 

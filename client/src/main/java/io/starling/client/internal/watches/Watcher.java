@@ -2,6 +2,7 @@ package io.starling.client.internal.watches;
 
 import io.grpc.Status;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Watch;
 import io.starling.client.StarlingException;
 import io.starling.client.StreamProgress;
 import io.starling.client.WatchListener;
@@ -143,16 +144,24 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         }
     }
 
-    /** Appends the query's newest definition. An area whose result is held goes on from that. */
+    /** Appends the query's newest definition. If its result is held, an area goes on from that, and a nearest query looks as far. */
     @Override
     public WatchStream.Sent addWatch(KeptQuery query, WatchOps target) {
         synchronized (inbox) {
             boolean area = query.askedArea;
-            boolean based = area && query.shownVersion == query.askedVersion;
-            target.addWatch(query.request, based ? query.shown.exactAt : 0);
+            boolean held = query.shownVersion == query.askedVersion;
+            target.addWatch(query.request, held ? describeResult(query) : Watch.getDefaultInstance());
             return new WatchStream.Sent(
-                    query, query.registration.stay, query.askedVersion, area && !query.moves, based);
+                    query, query.registration.stay, query.askedVersion, area && !query.moves, area && held);
         }
+    }
+
+    private static Watch describeResult(KeptQuery query) {
+        return query.askedArea
+                ? Watch.newBuilder().setSince(query.shown.exactAt).build()
+                : Watch.newBuilder()
+                        .setLastMeters((float) query.shown.farthestMeters())
+                        .build();
     }
 
     private void changed(KeptQuery query) {

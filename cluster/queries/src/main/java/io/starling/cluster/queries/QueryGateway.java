@@ -190,6 +190,9 @@ public final class QueryGateway implements Actor, QueryPort {
         if (cutArrived || env.nanos() - reviewedNanos >= TICK_NANOS) {
             reviewedNanos = env.nanos();
             ordersDue = true;
+            if (!streams.isEmpty()) {
+                hosts.prepareForRush();
+            }
             hosts.review(plans);
             plans.migrate();
         }

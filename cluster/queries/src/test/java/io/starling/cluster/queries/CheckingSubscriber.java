@@ -96,12 +96,15 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     }
 
     void watch(String name, Query query, boolean moves, long version) {
-        Watch watch = Watch.newBuilder()
+        watch(Watch.newBuilder()
                 .setName(name)
                 .setQuery(query)
                 .setMoves(moves)
                 .setVersion(version)
-                .build();
+                .build());
+    }
+
+    void watch(Watch watch) {
         unreceipted.add(new Watched(watch, rig.snapshot));
         submit(WatchOp.newBuilder().setWatch(watch));
     }

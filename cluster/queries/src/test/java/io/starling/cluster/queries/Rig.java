@@ -60,6 +60,9 @@ final class Rig {
     /** Up to when a source's reader has vouched for its queue, given the gateway's time. */
     LongUnaryOperator watermarkNanos = now -> now;
 
+    /** Whether the next views call each host's node a gateway too. */
+    boolean hostsAreGateways;
+
     int changesPerCut = 12;
     int lostRegions;
     final Set<Box> lostBoxes = new HashSet<>();
@@ -326,12 +329,16 @@ final class Rig {
 
     private void publishView() {
         Shard shard = Shard.newBuilder().addReplicas(LEDGER).build();
+        List<Peer> others = hostsAreGateways
+                ? HOSTS.stream().map(host -> peer(host, Address.AGENT)).toList()
+                : List.of();
         Envelope view = Envelope.newBuilder()
                 .setView(View.newBuilder()
                         .setVersion(++version)
                         .addAllShards(Collections.nCopies(Shards.COUNT, shard))
                         .addAllRegions(regions.values())
-                        .addGateways(peer(GATEWAY, Address.AGENT)))
+                        .addGateways(peer(GATEWAY, Address.AGENT))
+                        .addAllGateways(others))
                 .build();
         deliverLater(GATEWAY, Address.QUERIES, view);
         HOSTS.forEach(host -> deliverLater(host, Address.FIRST_HOST, view));

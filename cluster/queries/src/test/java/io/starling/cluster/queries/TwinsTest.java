@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A gateway moves parts between twins by itself.  */
@@ -102,6 +103,33 @@ class TwinsTest {
         Rig.HOSTS.forEach(host -> rig.world.network().hold(Rig.LEDGER, host));
         rig.world.runFor(millis(140));
         assertThat(installs[0]).isPositive();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, h1", "false, h0"})
+    void anEmptyGatewayFindsOutDuringAnElectionWhetherAnotherOnesHostIsLost(boolean lost, String heir) {
+        Rig rig = new Rig(11, OBJECTS);
+        rig.hostsAreGateways = true;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig.withTwins(), true);
+        Set<String> ordered = new HashSet<>();
+        rig.world.network().tap((from, to, message) -> {
+            Installs.in(message).forEach(install -> ordered.add(to.node()));
+            return message;
+        });
+        rig.world.runFor(millis(500));
+
+        if (lost) {
+            rig.world.node("h0").pause();
+        }
+        rig.world.node(Rig.LEDGER).pause();
+        rig.world.runFor(millis(150));
+        rig.world.node(Rig.LEDGER).resume();
+        rig.world.runFor(millis(30));
+        subscriber.watch("rescued", square(0, 0, 12), false, 0);
+        rig.world.runFor(millis(50));
+
+        assertThat(ordered).containsExactly(heir);
+        assertThat(subscriber.allFresh()).isTrue();
     }
 
     @Test

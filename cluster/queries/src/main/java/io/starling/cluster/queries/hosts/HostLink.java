@@ -120,7 +120,13 @@ public final class HostLink {
         interestNanos = wantedNanos;
     }
 
-    /** The same, only to compare another host with it. */
+    /** The same, and it has only as long to answer as a host with parts, which is asked once it is overdue. */
+    void askAsOverdue() {
+        ask();
+        delay.expect(true, env.nanos() - timeline.graceNanos());
+    }
+
+    /** Like {@link #ask}, only to compare another host with it. */
     void compare() {
         interestNanos = env.nanos();
     }

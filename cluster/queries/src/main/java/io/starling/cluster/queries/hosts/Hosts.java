@@ -8,6 +8,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;
+import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionMessage;
 import io.starling.cluster.wire.View;
@@ -15,8 +16,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.DoubleConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +57,8 @@ public final class Hosts {
     private Map<Address, HostLink> links = new LinkedHashMap<>();
     private List<HostLink> avoided = List.of();
     private @Nullable RegionMap map;
+    private Set<String> gateways = Set.of();
+    private boolean cutsPaused;
     private int linksMade;
 
     public Hosts(Env env, Timeline timeline) {
@@ -73,6 +78,7 @@ public final class Hosts {
     }
 
     public void onView(View view, Listener listener) {
+        gateways = view.getGatewaysList().stream().map(Peer::getNode).collect(Collectors.toSet());
         Long2ObjectLinkedOpenHashMap<Route> gone = routes;
         Map<Address, HostLink> linksBefore = links;
         routes = new Long2ObjectLinkedOpenHashMap<>();
@@ -151,6 +157,20 @@ public final class Hosts {
         HostLink link = links.get(to);
         if (link != null) {
             link.onRoom();
+        }
+    }
+
+    /**
+     * When the cuts pause, a gateway may have been lost, and its queries are then about to come. They must not be placed on
+     * its own host, of which this gateway knows nothing unless it has parts there.
+     */
+    public void prepareForRush() {
+        boolean pausedBefore = cutsPaused;
+        cutsPaused = timeline.haveCutsStopped(env.nanos());
+        if (cutsPaused && !pausedBefore) {
+            links.values().stream()
+                    .filter(link -> gateways.contains(link.address.node()))
+                    .forEach(HostLink::askAsOverdue);
         }
     }
 

@@ -99,18 +99,22 @@ public final class Plans implements Hosts.Listener {
         plan.lonE7 = request.lonE7();
         plan.latE7 = request.latE7();
         plan.exactAt = since > timeline.newest() ? 0 : Math.max(0, since);
-        resume(plan);
+        start(plan, request.lastMeters());
     }
 
     /** Lets a plan that was left behind go on from what its reader holds. */
     public void resume(Plan plan) {
+        start(plan, 0);
+    }
+
+    private void start(Plan plan, double lastMeters) {
         if (plan.search.byIds != null) {
             idQueries.open(plan, plan.search.byIds, timeline.newest());
             return;
         }
         if (plan.search.isNearest()) {
             plan.exactAt = 0;
-            reach.start(plan, plan.lonE7, plan.latE7);
+            reach.start(plan, plan.lonE7, plan.latE7, lastMeters);
         }
         plan.floor = timeline.newest();
         plan.toldCount = -1;

@@ -99,13 +99,20 @@ final class Reach {
         }
     }
 
-    /** Gives a query that has had no result here its place and a reach. */
-    void start(Plan plan, int lonE7, int latE7) {
+    /**
+     * Gives a query that has had no result here its place and a reach.
+     *
+     * @param lastMeters unless 0, how far its last member was at another gateway, which is better than any guess
+     */
+    void start(Plan plan, int lonE7, int latE7, double lastMeters) {
         plan.lonE7 = lonE7;
         plan.latE7 = latE7;
         plan.blindTries = 0;
         plan.exploring = true;
-        double meters = recall(plan, CELL_SHIFTS.length - 1);
+        // Such queries come in a rush, which has no time for the parts that a full margin would add.
+        double meters = lastMeters > 0
+                ? lastMeters * (1 + 0.25 / Math.sqrt(plan.search.k)) + SLACK_METERS
+                : recall(plan, CELL_SHIFTS.length - 1);
         plan.idealMeters = Math.min(plan.search.limitMeters, meters > 0 ? meters : UNKNOWN_METERS);
     }
 
@@ -118,7 +125,7 @@ final class Reach {
             table.setReachMeters(part, Math.min(limitMeters, table.reachMeters(part)) - meters - ROUNDING_METERS);
         }
         if (meters > Math.max(UNKNOWN_METERS, plan.idealMeters)) {
-            start(plan, lonE7, latE7);
+            start(plan, lonE7, latE7, 0);
         } else {
             plan.lonE7 = lonE7;
             plan.latE7 = latE7;

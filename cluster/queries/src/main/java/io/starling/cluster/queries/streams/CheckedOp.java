@@ -34,7 +34,8 @@ record CheckedOp(
         String error = "";
         try {
             QueryRules.check(watch);
-            request = searches.of(SpacePrefix.query(space.number, watch.getQuery()), watch.getMoves());
+            request = searches.of(SpacePrefix.query(space.number, watch.getQuery()), watch.getMoves())
+                    .withLastMeters(watch.getLastMeters());
         } catch (BadInput e) {
             error = e.getMessage();
         }
