@@ -55,6 +55,21 @@ The cores fell from run to run for both builds, and the newer one always ran sec
 - **The newer build had the longer tail on 50556,** where its worst 10 s had a p99 of 101 against 74. On 50557, 0.7.0 had it. With one run each, neither can be told from chance, and neither was traced.
 - 50556 repeats 0.9% of its reports, and 22,000 of its queries want 50 to 100 objects. 50557 has a crowd of 33,000, and 50558 reports in step.
 
+## `rush` on e86a27fa
+
+This commit has more fixes to tickets, intake and trails. The VM's host was busy.
+
+| Build | Freshness p50 / p99 / p99.9 | Ack / one-shot / first answer, p99 | Stale | Cores: servers, library | GB | Checked | Withheld, s | The waits |
+|---|---|---|---|---|---|---|---|---|
+| 0.7.0 † | 31 / 341 / 410 | 76 / 82 / 496 | 2.9% | 12.92, 2.64 | 9.3 | 30,191 | 225 | 8 missed |
+| e86a27fa | 27 / 57 / 74 | 42 / 48 / 60 | 0 | 12.44, 2.53 | 8.8 | 30,164 | 112 | Met |
+| 0.7.0 † | 32 / 120 / 149 | 81 / 93 / 106 | 0 | 12.74, 2.53 | 9.7 | 29,700 | 220 | 6 missed |
+| e86a27fa | 21 / 43 / 55 | 30 / 38 / 49 | 0 | 10.87, 2.17 | 8.6 | 30,192 | 1 | Met |
+| 0.7.0 | 25 / 55 / 73 | 41 / 47 / 59 | 0 | 11.99, 2.41 | 8.8 | 30,080 | 76 | Met |
+| e86a27fa | 20 / 41 / 50 | 29 / 38 / 47 | 0 | 10.49, 2.12 | 8.7 | 30,250 | 24 | Met |
+
+**This table shows no gain.** In every pair the host withheld at least twice as much from 0.7.0. The two runs with the nearest steal, 76 and 112 s, are alike. Nothing suggests that the newer build would bear 220 s better.
+
 ## What these runs do not show
 
 The bench numbers its reports with a counter. A fleet that counts by the clock pays for trails at every report, and only entry 715 has timed that, on the table alone.
