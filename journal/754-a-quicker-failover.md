@@ -13,7 +13,7 @@
 | A gateway without parts at the lost host had not been listening for it. It counted the silence only from its first order, when the rush already excused it. | When the cuts pause, a gateway with streams asks the hosts of all gateways, as it asks those at which it has parts. | `TwinsTest` |
 | Each client gave a few lost queries to its emptiest stream, so one gateway could get those of all. | Queries that have had a result are dealt out evenly, however few they are. | `LostStreamTest` |
 
-No timeout changed, and nothing needs a level. A node of 0.7.0 skips the new field, and a host sees only the orders that it knows. The field is a hint: the result is certified as before.
+No timeout changed. A node of 0.7.0 refuses a watch with a field that it does not know, which would end the query. So the client sends the new one only once the status shows level 7 (`StandingQueryTest`). A host sees only the orders that it knows. The field is a hint: the result is certified as before.
 Only the gateways' hosts are asked, since only their loss brings a rush. So a pause costs no more in a larger cluster.
 
 ## What each gains

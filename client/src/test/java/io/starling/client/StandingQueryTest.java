@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One query, whose result is [a, b] at the start, on a clock that moves in rounds of 50 ms. */
 class StandingQueryTest extends TwoGateways implements WatchListener {
@@ -157,8 +159,13 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         assertThat(ids()).containsExactly("b", "c");
     }
 
-    @Test
-    void aNearestQueryTellsAnotherGatewayHowFarItHasLooked() {
+    /** Below level 7 the gateway may run 0.7.0, which refuses a watch with a field that it does not know. */
+    @ParameterizedTest
+    @CsvSource({"7, 700", "6, 0"})
+    void aNearestQueryTellsAnotherGatewayHowFarItHasLookedFromLevelSevenOn(int level, float meters) {
+        both.forEach(gateway ->
+                gateway.status = gateway.status.toBuilder().setLevel(level).build());
+        pass(1000);
         var change = Change.newBuilder()
                 .addMoved(member("a").clearId().setMeters(700))
                 .addMoved(member("b").clearId().setMeters(500));
@@ -170,7 +177,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         query.replace(Queries.nearest(2.3, 48.9, 3).build());
         pass(50);
 
-        assertThat(streamOf(spare).watches).extracting(Watch::getLastMeters).containsExactly(700f, 0f);
+        assertThat(streamOf(spare).watches).extracting(Watch::getLastMeters).containsExactly(meters, 0f);
     }
 
     @Test

@@ -38,6 +38,9 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     private static final int QUERIES_PER_EXTRA_STREAM = 50;
     private static final int MOST_STREAMS_THROUGH_A_BALANCER = 8;
 
+    /** Below it a gateway may run 0.7.0, which refuses a watch with that field. */
+    private static final int LEVEL_OF_LAST_METERS = 7;
+
     private final Loop loop;
 
     /** Held while results change, and by other threads while they read one. Never held while a listener runs. */
@@ -156,12 +159,14 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         }
     }
 
-    private static Watch describeResult(KeptQuery query) {
-        return query.askedArea
-                ? Watch.newBuilder().setSince(query.shown.exactAt).build()
-                : Watch.newBuilder()
-                        .setLastMeters((float) query.shown.farthestMeters())
-                        .build();
+    private Watch describeResult(KeptQuery query) {
+        var held = Watch.newBuilder();
+        if (query.askedArea) {
+            held.setSince(query.shown.exactAt);
+        } else if (directory.level() >= LEVEL_OF_LAST_METERS) {
+            held.setLastMeters((float) query.shown.farthestMeters());
+        }
+        return held.build();
     }
 
     private void changed(KeptQuery query) {
