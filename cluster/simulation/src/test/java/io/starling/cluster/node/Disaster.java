@@ -177,7 +177,11 @@ final class Disaster {
 
     /** Counts the events after a cursor, by kind and fence. The last cursor goes to the consumer. */
     Map<String, Integer> events(String gateway, String after, Consumer<String> cursor) {
-        Map<String, Integer> counts = new TreeMap<>();
+        return addEvents(new TreeMap<>(), gateway, after, cursor);
+    }
+
+    private Map<String, Integer> addEvents(
+            Map<String, Integer> counts, String gateway, String after, Consumer<String> cursor) {
         FencePort.Events events = nodes.ports(gateway)
                 .fences()
                 .events(EventsRequest.newBuilder()
@@ -215,12 +219,18 @@ final class Disaster {
         if (recovery.getShardsList().stream().allMatch(fate -> fate.getLoss() == ShardFate.Loss.NONE)) {
             return events(gateway);
         }
-        return events(gateway, cursorPastLoss(gateway, ""), cursor -> {});
+        // Those from before the gap may come ahead of the word.
+        Map<String, Integer> counts = new TreeMap<>();
+        return addEvents(counts, gateway, cursorPastLoss(counts, gateway, ""), cursor -> {});
     }
 
     /** The one that comes with the word that events after this one are lost. */
     String cursorPastLoss(String gateway, String after) {
-        Throwable gone = catchThrowable(() -> events(gateway, after, cursor -> {}));
+        return cursorPastLoss(new TreeMap<>(), gateway, after);
+    }
+
+    private String cursorPastLoss(Map<String, Integer> counts, String gateway, String after) {
+        Throwable gone = catchThrowable(() -> addEvents(counts, gateway, after, cursor -> {}));
         assertThat(gone).hasMessageContaining("on no member's disk");
         return gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
     }

@@ -153,8 +153,7 @@ class MigrationTest {
         RecoverReply recovery = cluster.recover(A);
 
         assertThat(recovery.getShardsList()).anyMatch(fate -> fate.getLoss() == ShardFate.Loss.LATER_WRITES);
-        assertThat(cluster.events(A, cluster.cursorPastLoss(A, ""), cursor -> {}))
-                .isEqualTo(ALL_EVENTS);
+        assertThat(cluster.eventsLeftBy(recovery, A)).isEqualTo(ALL_EVENTS);
         assertThat(cluster.seqs(A).values()).hasSize(CARS).containsOnly(2L);
     }
 
