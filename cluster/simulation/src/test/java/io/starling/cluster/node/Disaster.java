@@ -31,6 +31,7 @@ import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -177,11 +178,11 @@ final class Disaster {
 
     /** Counts the events after a cursor, by kind and fence. The last cursor goes to the consumer. */
     Map<String, Integer> events(String gateway, String after, Consumer<String> cursor) {
-        return addEvents(new TreeMap<>(), gateway, after, cursor);
+        return addEvents(new TreeMap<>(), gateway, after, batch -> cursor.accept(batch.cursor()));
     }
 
     private Map<String, Integer> addEvents(
-            Map<String, Integer> counts, String gateway, String after, Consumer<String> cursor) {
+            Map<String, Integer> counts, String gateway, String after, Consumer<FencePort.EventBatch> onBatch) {
         FencePort.Events events = nodes.ports(gateway)
                 .fences()
                 .events(EventsRequest.newBuilder()
@@ -204,7 +205,7 @@ final class Disaster {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            cursor.accept(next.cursor());
+            onBatch.accept(next);
         }
         events.close();
         return counts;
@@ -221,7 +222,7 @@ final class Disaster {
         }
         // Those from before the gap may come ahead of the word.
         Map<String, Integer> counts = new TreeMap<>();
-        return addEvents(counts, gateway, cursorPastLoss(counts, gateway, ""), cursor -> {});
+        return addEvents(counts, gateway, cursorPastLoss(counts, gateway, ""), batch -> {});
     }
 
     /** The one that comes with the word that events after this one are lost. */
@@ -230,8 +231,12 @@ final class Disaster {
     }
 
     private String cursorPastLoss(Map<String, Integer> counts, String gateway, String after) {
-        Throwable gone = catchThrowable(() -> addEvents(counts, gateway, after, cursor -> {}));
+        List<Instant> reached = new ArrayList<>();
+        Throwable gone = catchThrowable(() ->
+                addEvents(counts, gateway, after, batch -> reached.add(Instant.ofEpochMilli(batch.progress() / 1000))));
         assertThat(gone).hasMessageContaining("on no member's disk");
+        Instant endOfGap = Instant.parse(gone.getMessage().replaceAll(".* up to (\\S+) .*", "$1"));
+        assertThat(reached).as("what came ahead of the word").allMatch(endOfGap::isAfter);
         return gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
     }
 
