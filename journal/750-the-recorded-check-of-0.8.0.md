@@ -39,8 +39,19 @@ No run of c57caae0 had time for all its faults, so none reached a power cut, and
 - A write was sent 16 ms after its node's `kill -9`, while the kernel still took bytes. The checker excused only kills that came after a write. It now takes a node for dead until its next start.
 - A cut-off node ended a feed with the line "nothing after the first N lines was applied". The recorder dropped that line, and so saw a write without a reply. It now holds such writes to the promise for `refused`.
 
-Nobody else has read these two changes.
+A second reader, also a model, found both as strict.
 
 ## The simulation
 
 No seed failed of 22 with `UPGRADE` from 750000, and of 45 with `TRIES` from 751000. There was no time for plain seeds or `VOTERS`.
+
+## After the last fixes
+
+The whole check ran once on b7d3ce37, on 24 cores beside a build. Four clusters of 3 and 5 nodes had all their faults, power cuts too. Of 459,093 applied writes none was lost, and no answer was inexact. The Java subscriber was fresh for 18 to 39% of the faults' time.
+
+**It exited with 1.** At a clean stop, three requests of several rows got one line in reply. That fits the documented last line of a stopping node, which this checker also flags on 0.7.0. The record lacks the line's text, so that is not proved.
+
+**`VerifyIT` failed once,** on a busy machine, with one `TRIED_UNMARKED` in the run's first second. A pong that arrived at 1,126 ms lacked a write of the Java client that was called at 595 ms and answered at 1,022. `verify` itself stalled for up to 336 ms.
+That fits a client that is starved of CPU as it starts, which the assumptions name. The record was not kept, so the cause is not confirmed. The test is unchanged.
+
+**`verify/campaign` did not get a killed node back.** It restarted the node without the folder of notes that `up` had given it, and a used folder now needs its note. The script passes that folder.
