@@ -32,11 +32,21 @@ One run of 60 s for each, on two cores, with 20 ships that report about 15 times
 | The same with a socket buffer of 8 kB | 13 s | 1.3 s |
 | 31 readers at full speed | 0.01 s | 0.01 s |
 
-**What is left.** The node cannot see into a reader's own buffers: the socket's, gRPC's window, a library's queue, or a proxy's. Nor does it know a WebSocket's pace before the first pong, so a very slow reader fills those buffers once. They are bounded in bytes, and only the reader's pings show their delay.
+**A second fix.** Until its first pong, a WebSocket's reader was neither held nor marked. The reader of one line a second reached the first ping after 20 s, and by then had been sent 600 lines with `"stale":false`.
+Now every line is marked that follows a ping which has been unanswered for 500 ms. That is the rule which a reader who pings applies by itself. So the unmarked lines that can wait for a WebSocket's library are
+those of 700 ms (200 between probes, and 500 for the pong), or of 1.2 s at the start. A peer that never answers still gets every line, but marked.
+
+**What is left is beyond a node's knowledge.** Take two readers who get the same bytes. One handles each line at once. The other's kernel, library or proxy takes the bytes just as quickly, and its program handles them a minute later.
+
+1. Over HTTP and gRPC, both send the same acknowledgements and window updates until that buffer is full. So do two WebSockets whose library answers pings ahead of its queue, as a browser does. The node sees no difference, so it sends both the same lines.
+2. The first is promised a progress line every 100 ms, fresh while the cluster is. So the second gets those lines too.
+3. Even a node that waited for a receipt after each line could not help. The reader may stop just after a receipt, and the next line, true when it left, is as old as the pause when it is read. No node can change bytes that have left.
+
+So a node can bound how many lines wait, where it sees that, but never their age. Only the reader's own clock shows the age, which is what its pings use. `docs/promises.md` states this among the assumptions.
 
 **Not chosen.** Fewer progress lines would only move the limit: the promised ten a second are too many for this reader, and each line that is left out delays a pong.
 A low mark for unsent bytes is too coarse for HTTP, since Linux still fills its last packet buffer, of up to 64 kB. Letting the stream go on at the first late pong keeps twice as many lines in flight.
 
 **Cost.** Five calls to the kernel a second on each stream of lines, and five pings on each WebSocket that sends none.
 
-**Test.** `SlowReadersTest`. Its four cases of a backlog fail when no round is kept back and no line is marked.
+**Test.** `SlowReadersTest`. Its four cases of a backlog fail when no round is kept back and no line is marked. `linesBehindAFirstPingThatIsOverdueAreStale` covers the second fix.

@@ -109,6 +109,22 @@ class SlowReadersTest {
     }
 
     @Test
+    void linesBehindAFirstPingThatIsOverdueAreStale() throws Exception {
+        try (Socket reader = openWebSocket()) {
+            takeProbedLine(reader, 1);
+            sendAfter(400, progress(2));
+            assertThat(next(reader)).startsWith("{\"progress\":2,\"stale\":false");
+            sendAfter(100, progress(3));
+            assertThat(next(reader)).startsWith("{\"progress\":3,\"stale\":true");
+
+            write(reader, PONG);
+            awaitRead(reader);
+            sendAfter(100, progress(4));
+            assertThat(next(reader)).startsWith("{\"progress\":4,\"stale\":false");
+        }
+    }
+
+    @Test
     void aPeerThatPingsByItselfGetsNothingButLines() throws Exception {
         try (Socket reader = openWebSocket()) {
             say(reader, "{\"op\":\"ping\",\"token\":1}");

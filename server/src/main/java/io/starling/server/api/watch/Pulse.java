@@ -2,6 +2,7 @@ package io.starling.server.api.watch;
 
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Standstill;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -78,6 +79,13 @@ final class Pulse {
     /** Not from a peer that has never sent one, nor while it may be among the bytes that the node has yet to read. */
     boolean awaitsPong() {
         return probedNanos != Budget.NOT_WAITING && hasAnswered && !exchange.channel.hasUnreadBytes();
+    }
+
+    /** Whether the peer has yet to show that it has read what was sent 500 ms ago, even if it has never sent a pong. */
+    boolean isOverdue(long nowNanos) {
+        return probedNanos != Budget.NOT_WAITING
+                && Standstill.isLate(probedNanos, nowNanos)
+                && !exchange.channel.hasUnreadBytes();
     }
 
     /** The least time that a pong has taken. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps lines back from a reader who has fallen behind, since they can be merged only while the node has them. Buffers hold
  * minutes of a quiet stream, so this goes by time: now and then a <i>probe</i> follows a round. It is through once the socket
  * has sent all before it, and a WebSocket's peer has answered its ping. Only the event loop may call, but for
- * {@link #onOperation}.
+ * {@link #onOperation} and {@link #isOverdue}.
  */
 final class ReaderPace {
     /** Between two probes, and what one may take beyond the way there and back. */
@@ -30,6 +30,7 @@ final class ReaderPace {
 
     private volatile long firstOperationNanos = Budget.NOT_WAITING;
     private volatile boolean pings;
+    private volatile boolean overdue;
 
     ReaderPace(Exchange exchange) {
         this.exchange = exchange;
@@ -62,7 +63,13 @@ final class ReaderPace {
             }
         }
         unprobed |= !behind;
+        overdue = pulse != null && !pings && pulse.isOverdue(now);
         return !behind;
+    }
+
+    /** Whether the round that was admitted last goes behind lines that have been unread for too long. */
+    boolean isOverdue() {
+        return overdue;
     }
 
     /** Whether {@link #probe} should follow the round that was just admitted. */

@@ -222,7 +222,7 @@ public final class WatchStream implements QueryPort.Subscriber {
     }
 
     private void noteWait(Frames frames) {
-        lines.setLate(Standstill.isLate(frames.newestNanos, exchange.memory.nanos()));
+        lines.setLate(rounds.pace.isOverdue() || Standstill.isLate(frames.newestNanos, exchange.memory.nanos()));
     }
 
     public String space() {
