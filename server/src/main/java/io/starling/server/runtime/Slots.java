@@ -10,6 +10,9 @@ public final class Slots {
 
     /** Names the actor's folder, so it is part of the disk format. */
     public static String name(int slot) {
+        if (Address.numberOfQueries(slot) > 0) {
+            return "queries-" + Address.numberOfQueries(slot);
+        }
         return switch (slot) {
             case Address.AGENT -> "agent";
             case Address.SEQUENCER -> "sequencer";
@@ -32,7 +35,7 @@ public final class Slots {
 
     /** In a pass, the lowest goes first. Beats, syncs and orders take little time, and other nodes wait for them. */
     static int urgency(int slot) {
-        return slot == Address.WRITES ? -1 : slot;
+        return slot == Address.WRITES ? -1 : Address.numberOfQueries(slot) > 0 ? Address.QUERIES : slot;
     }
 
     static String loopName(int loop) {

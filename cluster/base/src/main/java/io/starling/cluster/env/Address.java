@@ -15,6 +15,32 @@ public record Address(String node, int slot) {
     /** Region host {@code i} of a node has the slot {@code FIRST_HOST + i}. */
     public static final int FIRST_HOST = 7;
 
+    /** A gateway has up to so many actors for queries. Only the first talks to other nodes below {@link Level#SEVEN}. */
+    public static final int MOST_QUERY_ACTORS = 8;
+
+    /** No slot is as high, so a set of slots fits in an int. */
+    public static final int SLOTS = Integer.SIZE;
+
+    private static final int SECOND_QUERIES = SLOTS - MOST_QUERY_ACTORS + 1;
+
+    /** The slot of a gateway's actor for queries. They count from 0. */
+    public static int slotOfQueries(int number) {
+        return number == 0 ? QUERIES : SECOND_QUERIES + number - 1;
+    }
+
+    /** Which of a gateway's actors for queries has the slot, or -1 if none has. */
+    public static int numberOfQueries(int slot) {
+        return slot == QUERIES ? 0 : slot >= SECOND_QUERIES ? slot - SECOND_QUERIES + 1 : -1;
+    }
+
+    public boolean isQueries() {
+        return numberOfQueries(slot) >= 0;
+    }
+
+    public boolean isHost() {
+        return slot >= FIRST_HOST && slot < SECOND_QUERIES;
+    }
+
     /** Every message looks up several addresses, and a record's own methods are slow without the optimizing compiler. */
     @Override
     public boolean equals(@Nullable Object other) {

@@ -50,6 +50,10 @@ public final class Session {
         return id;
     }
 
+    public Address peer() {
+        return peer;
+    }
+
     public boolean owns(RegionMessage message) {
         return message.getSession() == id && message.getGatewayIncarnation() == gatewayIncarnation;
     }

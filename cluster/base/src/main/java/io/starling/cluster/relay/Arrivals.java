@@ -14,7 +14,7 @@ final class Arrivals {
     /** A run of a process. The messages of the run before it may still be on their way. */
     private static final class Run {
         /** By its actor's slot and the precedence. */
-        final long[] orders = new long[(Address.FIRST_HOST + 1) << 2];
+        final long[] orders = new long[Address.SLOTS << 2];
 
         long nanos;
     }

@@ -35,7 +35,7 @@ public final class Forwarder implements Actor {
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
             senders.onBundle(from);
-            sort(from, message.getBundle(), from.slot() >= Address.FIRST_HOST ? fromHosts : toHosts);
+            sort(from, message.getBundle(), from.isHost() ? fromHosts : toHosts);
             env.recycle(message);
         }
     }

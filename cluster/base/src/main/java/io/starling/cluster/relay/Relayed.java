@@ -170,16 +170,12 @@ public final class Relayed<A extends Actor> implements Actor {
 
     /** What a host tells a ledger node is rare, and should not wait for the group's next bundle. */
     private boolean mayRelay(Address to) {
-        return isHost(env.self()) ? to.slot() == Address.QUERIES : isHost(to);
-    }
-
-    private static boolean isHost(Address address) {
-        return address.slot() >= Address.FIRST_HOST;
+        return env.self().isHost() ? to.isQueries() : to.isHost();
     }
 
     /** The relay on the way there, or else the receiver itself. */
     private Address firstStop(Address to) {
-        return mayRelay(to) ? relayByNode.getOrDefault((isHost(to) ? to : env.self()).node(), to) : to;
+        return mayRelay(to) ? relayByNode.getOrDefault((to.isHost() ? to : env.self()).node(), to) : to;
     }
 
     private void route(Address to, Envelope plain, Traffic traffic) {

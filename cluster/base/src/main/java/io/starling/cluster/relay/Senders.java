@@ -56,7 +56,7 @@ final class Senders {
         heardNanos.values().removeIf(nanos -> env.nanos() - nanos > FORGET_NANOS);
         told.retainAll(heardNanos.keySet());
         for (Address sender : heardNanos.keySet()) {
-            if (sender.slot() >= Address.FIRST_HOST != to.slot() >= Address.FIRST_HOST) {
+            if (sender.isHost() != to.isHost()) {
                 tell(sender, RelayNote.Kind.LOST, new Way(to, Traffic.LIVE));
             }
         }

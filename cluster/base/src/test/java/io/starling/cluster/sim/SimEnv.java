@@ -41,7 +41,10 @@ final class SimEnv extends SimThread implements Env {
     final Map<Address, SimLink> links = new HashMap<>();
 
     SimEnv(SimNode node, SimNode.Incarnation process, Address self) {
-        super(node, process, process.code(Math.min(self.slot(), Address.FIRST_HOST)));
+        super(
+                node,
+                process,
+                process.code(self.isQueries() ? Address.QUERIES : Math.min(self.slot(), Address.FIRST_HOST)));
         this.self = self;
         flows = new Flows(self, this::execute, () -> Objects.requireNonNull(actor));
         this.random = world.random().split();

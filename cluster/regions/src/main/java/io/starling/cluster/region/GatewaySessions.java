@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A host's sessions, one for each gateway at most. It gives each result to the session that its tag names. */
+/** A host's sessions, one at most for each actor of a gateway. It gives each result to the session that its tag names. */
 final class GatewaySessions implements PartialSink {
     private static final long MOST_SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int WEIGHT_OF_LATE_SILENCE = 5;
@@ -42,8 +42,8 @@ final class GatewaySessions implements PartialSink {
     private final Env env;
     private final long windowBytes;
     private final long mostUnheardInAllBytes;
-    private final Map<String, GatewaySession> byNode = new LinkedHashMap<>();
-    private final Map<String, Opened> opened = new HashMap<>();
+    private final Map<Address, GatewaySession> byPeer = new LinkedHashMap<>();
+    private final Map<Address, Opened> opened = new HashMap<>();
     private final List<@Nullable GatewaySession> byNumber = new ArrayList<>();
     private List<Peer> members = List.of();
 
@@ -55,7 +55,7 @@ final class GatewaySessions implements PartialSink {
     }
 
     Collection<GatewaySession> all() {
-        return byNode.values();
+        return byPeer.values();
     }
 
     GatewaySession of(long tag) {
@@ -91,7 +91,7 @@ final class GatewaySessions implements PartialSink {
         if (!message.hasOrders() || message.getOrders().getHostIncarnation() != env.incarnation()) {
             return;
         }
-        GatewaySession known = byNode.get(from.node());
+        GatewaySession known = byPeer.get(from);
         if (known == null || !known.session.owns(message)) {
             known = open(from, message, snapshot);
         }
@@ -128,28 +128,28 @@ final class GatewaySessions implements PartialSink {
         if (!members.contains(gateway)) {
             return null; // If the view is only late, the gateway will send again.
         }
-        Opened last = opened.get(from.node());
+        Opened last = opened.get(from);
         if (last != null && last.incarnation == gateway.getIncarnation() && last.id >= message.getSession()) {
             RegionMessage.Builder refusal = message.toBuilder().setRefusal("the host has ended the session");
             env.send(from, Envelope.newBuilder().setRegion(refusal).build());
             return null;
         }
-        opened.put(from.node(), new Opened(gateway.getIncarnation(), message.getSession()));
-        closeIf(each -> each.gateway.getNode().equals(from.node()));
+        opened.put(from, new Opened(gateway.getIncarnation(), message.getSession()));
+        closeIf(each -> each.session.peer().equals(from));
         if (!byNumber.contains(null)) {
             byNumber.add(null);
         }
         var session = new Session(env, from, gateway.getIncarnation(), message.getSession());
         var fresh = new GatewaySession(gateway, session, byNumber.indexOf(null), room, windowBytes, snapshot);
         byNumber.set(fresh.number, fresh);
-        byNode.put(from.node(), fresh);
+        byPeer.put(from, fresh);
         return fresh;
     }
 
     private void closeIf(Predicate<GatewaySession> test) {
         for (GatewaySession each : all().stream().filter(test).toList()) {
             each.close();
-            byNode.remove(each.gateway.getNode());
+            byPeer.remove(each.session.peer());
             byNumber.set(each.number, null);
         }
     }

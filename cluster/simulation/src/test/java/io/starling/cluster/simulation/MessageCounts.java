@@ -53,11 +53,9 @@ final class MessageCounts {
                         ? "note"
                         : message.getBundle().getPrecedence() != 0
                                 ? "prompt bundle"
-                                : from.slot() >= Address.FIRST_HOST
+                                : from.isHost()
                                         ? "from host"
-                                        : to.slot() >= Address.FIRST_HOST
-                                                ? "to host"
-                                                : Wire.isRelay(to) ? "to relay" : "from relay";
+                                        : to.isHost() ? "to host" : Wire.isRelay(to) ? "to relay" : "from relay";
             default -> message.getBodyCase().name();
         };
     }
