@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -175,12 +174,8 @@ final class NodeCommand implements Callable<Integer> {
 
     /** After a signal the JVM would exit with 128 plus its number, which a supervisor takes for a failure. */
     private void stop(@Nullable NodeProcess node) {
-        try {
-            if (node != null) {
-                node.stop(Duration.ofSeconds(stopSeconds));
-            }
-        } catch (IOException e) {
-            LoggerFactory.getLogger(NodeCommand.class).warn("The data folder did not close.", e);
+        if (node != null) {
+            node.stop(Duration.ofSeconds(stopSeconds));
         }
         Runtime.getRuntime().halt(0);
     }

@@ -116,6 +116,7 @@ final class FixtureNode implements AutoCloseable {
         client.close();
         server.close();
         platform.close();
+        platform.awaitLanes();
         folder.close();
     }
 }

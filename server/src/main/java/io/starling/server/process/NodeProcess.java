@@ -96,15 +96,17 @@ public final class NodeProcess {
                 settings.gateway() ? "Clients reach it at " + settings.api() + "." : "It is no gateway.");
     }
 
-    /** Hands the node's work to the others if they can take it, and stops. */
-    public void stop(Duration within) throws IOException {
+    /**
+     * Hands the node's work to the others if they can take it, and stops. The folder stays locked until the process ends, since a
+     * write to it may still be under way, and a disk that hangs must not hold up the stop.
+     */
+    public void stop(Duration within) {
         long startNanos = System.nanoTime();
         LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name(), System::nanoTime).run(within));
         Duration spare = within.minus(Handover.CLOSING).minusNanos(System.nanoTime() - startNanos);
         publicPorts.ifPresent(ports -> ports.close(spare));
         leaveTheVoters();
         platform.close();
-        folder.close();
     }
 
     /** Returns only if a recovery needs the node started again, and has stopped it by then. */

@@ -53,6 +53,7 @@ final class OneNode implements AutoCloseable {
     public void close() throws IOException {
         patient.close();
         platform.close();
+        platform.awaitLanes();
         folder.close();
     }
 }
