@@ -209,6 +209,42 @@ test('shows all though a query for that is refused, unless the map is moved mean
   await page.unroute('**/v1/query');
 });
 
+test('shows how old the count and the dots are', async () => {
+  const ages = '#total-age, #sample-age';
+  let answer;
+  const answering = new Promise((resolve) => (answer = resolve));
+  await page.route('**/v1/query', (route) => answering.then(() => route.continue()));
+  await shows(page, ages, /^([3-9]|\d\d+) s ago\|([3-9]|\d\d+) s ago$/);
+  answer();
+  await shows(page, ages, /^[01] s ago\|[01] s ago$/);
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
+test('works by touch on a phone', async () => {
+  const phone = await browser.newPage({ viewport: { width: 390, height: 800 }, hasTouch: true, isMobile: true });
+  await phone.addInitScript((token) => sessionStorage.setItem('token', token), READER);
+  await phone.goto(`http://${API}/`);
+  await shows(phone, '#sample', /^7 in view/);
+  await phone.touchscreen.tap(200, 250);
+  await phone.locator('.rider').waitFor();
+  assert.ok(await phone.locator('#pointer').isHidden());
+
+  await phone.tap('#draw');
+  await phone.touchscreen.tap(5, 110);
+  await phone.locator('path.corner').waitFor();
+  await photograph(phone, 'phone');
+  for (const [x, y] of [
+    [385, 110],
+    [385, 380],
+    [5, 380],
+    [5, 110],
+  ])
+    await phone.touchscreen.tap(x, y);
+  await shows(phone, '.area-count', /^\d inside/);
+  assert.equal(await phone.locator('path.corner').count(), 0);
+  await phone.close();
+});
+
 test('draws a large fleet as density, from a bounded sample', async () => {
   const spiral = (index) => {
     const degrees = 0.1 * (index / 60_000) ** 1.5;

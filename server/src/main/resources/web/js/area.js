@@ -27,6 +27,8 @@ export class Area {
   #fleetLayer;
   #pane;
   #shape;
+  /** One corner makes no line, and a finger has no pointer to draw one to. */
+  #firstCorner;
   #label = element('span', 'area-count');
   #summary = '';
   /** The corners so far, or null unless the user is drawing. */
@@ -39,7 +41,9 @@ export class Area {
     this.#fleetLayer = fleetLayer;
     this.#pane = map.createPane(NAME);
     const style = { className: 'result', color: '#fff', weight: 1.5, fillOpacity: 0.07, interactive: false };
-    this.#shape = L.polygon([], { ...style, renderer: L.svg({ pane: NAME }) });
+    const renderer = L.svg({ pane: NAME });
+    this.#shape = L.polygon([], { ...style, renderer });
+    this.#firstCorner = L.circleMarker([0, 0], { ...style, className: 'corner', radius: CLOSING_PIXELS, renderer });
     map.on('mousemove', ({ latlng }) => this.isDrawing && this.#draw([...this.#corners, onEarth(latlng)]));
     byId('draw').addEventListener('click', () => (this.isDrawing ? this.#finish() : this.#begin()));
     addEventListener('keydown', ({ key }) => key === 'Escape' && this.isDrawing && this.clear());
@@ -56,6 +60,7 @@ export class Area {
     const isNear = (corner) => this.#map.latLngToLayerPoint(corner).distanceTo(point) < CLOSING_PIXELS;
     if (!this.#corners.some(isNear)) {
       this.#corners.push(place);
+      this.#firstCorner.setLatLng(this.#corners[0]).addTo(this.#map);
       this.#draw(this.#corners);
     } else if (this.#corners.length >= 3) {
       this.#finish();
@@ -86,6 +91,7 @@ export class Area {
 
   #setCorners(corners) {
     this.#corners = corners;
+    this.#firstCorner.remove();
     byId('draw').textContent = corners ? 'Finish the area' : 'Draw an area';
     byId('draw').ariaPressed = String(this.isDrawing);
   }

@@ -108,7 +108,7 @@ export class Fleet {
     this.#askedAt = performance.now();
     try {
       const oneIn = this.#chooseOneIn(box);
-      this.sample = { ...(await sampleWithin(box, oneIn)), box, oneIn };
+      this.sample = { ...(await sampleWithin(box, oneIn)), box, oneIn, askedAt: this.#askedAt };
       // The regions' counts are only an upper bound, so the first sample of a view may be far too thin.
       this.#moved ||= this.#chooseOneIn(box) < oneIn / 2;
       this.#onSample(this.sample);

@@ -9,12 +9,12 @@ import { FleetLayer, SPEED_CLASSES } from './fleet-layer.js';
 import { Fleet, WORLD } from './fleet.js';
 import { chartFreshness, SAMPLE_MS } from './freshness.js';
 import { heardNodes, showNodes, showNoNodes } from './nodes.js';
-import { byId, count, element, labelsOf, plural, repeat, say, swatch } from './page.js';
+import { ageOf, byId, count, element, labelsOf, plural, repeat, say, swatch } from './page.js';
 import { Regions } from './regions.js';
 import { Rider } from './rider.js';
 import { showSpace } from './spaces.js';
 import { Stream } from './stream.js';
-import { startTotal } from './total.js';
+import { showAgeOfTotal, startTotal } from './total.js';
 
 const MARK_MS = 50;
 const STATUS_MS = 1000;
@@ -145,6 +145,8 @@ function markStale() {
   say(byId('state'), state);
   say(byId('notice'), noticeFor(state));
   fleetLayer.pane.classList.toggle('stale', stale || fleet.sample.stale);
+  say(byId('sample-age'), ageOf(fleet.sample.askedAt));
+  showAgeOfTotal();
   rider.markStale();
   area.markStale();
   finder.markStale();
@@ -164,7 +166,8 @@ byId('map').addEventListener('keydown', ({ key, target }) => {
   if (key === 'Enter' && target === byId('map')) choose(map.getCenter());
 });
 map.on('moveend', describeCentre);
-map.on('mousemove', describePointer);
+// A tap counts as a move too, and on a phone the description would hide what was tapped.
+map.on('mousemove', (move) => matchMedia('(hover: hover)').matches && describePointer(move));
 map.on('mouseout', () => say(byId('pointer'), ''));
 byId('fit').addEventListener('click', showAll);
 byId('clear').addEventListener('click', () => [rider, area, finder].forEach((each) => each.clear()));

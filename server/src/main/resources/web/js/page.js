@@ -26,6 +26,9 @@ export const count = (number) => Math.round(number).toLocaleString('en');
 
 export const plural = (number, one, many = `${one}s`) => `${count(number)} ${number === 1 ? one : many}`;
 
+/** For what the page asks for now and then, and does not watch. The time is that of `performance.now()`. */
+export const ageOf = (askedAt) => (askedAt === undefined ? '' : `${count((performance.now() - askedAt) / 1000)} s ago`);
+
 export const labelsOf = (object) => [...object.tags, ...(object.marks ?? [])].join(' ');
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
