@@ -230,14 +230,14 @@ test('works by touch on a phone', async () => {
   assert.ok(await phone.locator('#pointer').isHidden());
 
   await phone.tap('#draw');
-  await phone.touchscreen.tap(5, 110);
+  await phone.touchscreen.tap(5, 160);
   await phone.locator('path.corner').waitFor();
   await photograph(phone, 'phone');
   for (const [x, y] of [
-    [385, 110],
-    [385, 380],
-    [5, 380],
-    [5, 110],
+    [385, 160],
+    [385, 350],
+    [5, 350],
+    [5, 160],
   ])
     await phone.touchscreen.tap(x, y);
   await shows(phone, '.area-count', /^\d inside/);
