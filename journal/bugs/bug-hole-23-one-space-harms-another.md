@@ -33,3 +33,7 @@ The same test had a returning node fetch faster than it thinned, so whole files 
 
 **A burst still outran it,** as an independent review, run by a model, noted. [Entry 720](../720-a-burst-costs-only-its-own-events.md) has the fix. By reading, a replay also deleted whole files, and a start in a full store raised the floor over events that the replay had yet to bring. Both have gone.
 `ThinningTest` has five more cases, which fail without these. None covers the replay.
+
+**A full disk still cost other spaces their events.** A copy had to fit into the room of new events, which a burst uses up, and then whole files went. So did they in a start on a full disk, and in a replay that did not yet know of the spaces.
+Now one copy may take the part of the margin that no event or batch gets. If other programs have taken even that, no file goes, and new events wait as on any full disk.
+A start thins too, and the catalog is saved before the first events of a cluster with spaces. `ThinningTest` and `FullDiskOfSpacesTest` fail without this. No test covers the saving of the catalog.

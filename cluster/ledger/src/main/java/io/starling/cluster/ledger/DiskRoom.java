@@ -47,9 +47,14 @@ final class DiskRoom {
         return fits(bytes - marginBytes / 2);
     }
 
+    /** What soon frees more than it takes may use all but the voters' part of the margin. */
+    boolean fitsBriefly(long bytes) {
+        return bytes <= freeBytes - marginBytes / 4;
+    }
+
     /** Whether only the voters' log may still grow. */
     boolean isUsedUp() {
-        return freeBytes < marginBytes / 4;
+        return !fitsBriefly(0);
     }
 
     /** Has the lane look at the disk after each job. */

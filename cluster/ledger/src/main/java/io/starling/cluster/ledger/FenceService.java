@@ -123,11 +123,10 @@ final class FenceService {
         members.tick();
         catalogRepair.tick();
         store.prune();
-        // Until its cluster migrates, the node may go back to a release that cannot read thinned events.
-        if (!env.level().isAwaited() && store.catalog.spaces.lastNumber() > 0) {
-            store.events.shareRoom(space -> store.catalog.spaces.isDeletedBy(space, store.catalog.step()));
-        }
-        store.events.trim(backlog.head().getSnapshot(), TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos));
+        store.trimEvents(
+                backlog.head().getSnapshot(),
+                TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos),
+                env.level().current());
         reviewEvents();
     }
 

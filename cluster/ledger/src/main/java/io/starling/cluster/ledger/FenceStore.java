@@ -3,6 +3,7 @@ package io.starling.cluster.ledger;
 import io.starling.api.v1.FenceResult;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.events.EventStore;
@@ -27,20 +28,25 @@ final class FenceStore {
     private final Disk disk;
     private final ShardCopies copies;
     private final CatalogFile file;
+    private Env.Lane eventLane = Env.Lane.AT_ONCE;
+    /** Whether the next start will know that the events are of several spaces. */
+    private boolean hasSavedSpaces;
 
     /** Reads the disk. */
     FenceStore(Disk disk, Retention retention, ShardCopies copies) {
         this.copies = copies;
         file = new CatalogFile(disk);
         catalog = file.read();
+        hasSavedSpaces = hasSpaces();
         this.disk = disk;
         events = new EventStore(disk, retention);
         room = new DiskRoom(disk);
-        events.keepWithin(room::fitsCommitted);
+        events.keepWithin(room::fitsCommitted, room::fitsBriefly);
         useLane(Env.Lane.AT_ONCE);
     }
 
     void useLane(Env.Lane lane) {
+        eventLane = lane;
         events.useLane(room.measuring(disk, lane));
     }
 
@@ -92,15 +98,34 @@ final class FenceStore {
     void afterSteps(ShardCopy copy) {
         while (!copy.newEvents.isEmpty()
                 && events.hasRoomFor(copy.newEvents.get(0).getSerializedSize())) {
+            if (!hasSavedSpaces && hasSpaces()) {
+                hasSavedSpaces = true;
+                saveCatalog(eventLane);
+            }
             events.log(copy.shard).add(copy.newEvents.remove(0));
         }
     }
 
-    /** Whole files have all spaces' events. So while the disk has room, those wait for the running ledger to thin them. */
-    void trimAfterReplayedStep(ShardCopy copy) {
-        if (catalog.spaces.lastNumber() == 0 || !copy.newEvents.isEmpty()) {
-            events.trim(copy.snapshot, 0);
+    /** To thin the events of several spaces takes long. So while the disk has room, a replay leaves it to the running ledger. */
+    void trimAfterReplayedStep(ShardCopy copy, int level) {
+        if (!hasSpaces() || !copy.newEvents.isEmpty()) {
+            trimEvents(copy.snapshot, 0, level);
         }
+    }
+
+    /**
+     * Whole files have all spaces' events, so they are thinned instead. Below level 6 the node may still go back to a release that
+     * cannot read thinned ones.
+     */
+    void trimEvents(long snapshot, long upMicros, int level) {
+        if (level >= Level.SIX && hasSpaces()) {
+            events.shareRoom(space -> catalog.spaces.isDeletedBy(space, catalog.step()));
+        }
+        events.trim(snapshot, upMicros);
+    }
+
+    private boolean hasSpaces() {
+        return catalog.spaces.lastNumber() > 0;
     }
 
     /** Whether some copy's events wait for room on the disk. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Streams;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
-import io.starling.cluster.ledger.events.EventStore;
 import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.LogThinner;
@@ -50,8 +49,8 @@ public final class FullDisk {
         }
         LOG.info("The disk has only {} MB free, so checkpoints replace the log first.", disk.freeBytes() >> 20);
         deleteDrafts();
-        thinLog();
-        new EventStore(disk, retention).trim(0, 0);
+        Step newest = thinLog();
+        new FenceStore(disk, retention, new ShardCopies()).trimEvents(0, 0, newest.getLevel());
         while (saveSome()) {
             thinLog();
         }
@@ -78,8 +77,8 @@ public final class FullDisk {
                 .forEach(disk::delete);
     }
 
-    /** As in {@link Checkpoints}, a shard's rows go once its checkpoint has them, and two copies have stored their step. */
-    private void thinLog() {
+    /** As in {@link Checkpoints}, a shard's rows go once its checkpoint has them, and two copies have stored their step. Returns the newest step. */
+    private Step thinLog() {
         var found = new LedgerRecovery(disk, 0);
         LogByStep log = found.survey();
         NavigableMap<Long, Long> shardsByNumber = new TreeMap<>();
@@ -104,6 +103,7 @@ public final class FullDisk {
                                 : Optional.of(fact)
                                         .filter(other -> other.getStep().getNumber() >= firstNeeded))
                 .run();
+        return found.backlog.head();
     }
 
     private static Optional<LogFact> neededOf(LogFact fact, Map<Step, Long> shardsByStep) {

@@ -182,7 +182,7 @@ final class LedgerRecovery {
                     if (!copy.newEvents.isEmpty()) {
                         fences.checkFits(heapBytes);
                         fences.afterSteps(copy);
-                        fences.trimAfterReplayedStep(copy);
+                        fences.trimAfterReplayedStep(copy, backlog.head().getLevel());
                     }
                 }
             }

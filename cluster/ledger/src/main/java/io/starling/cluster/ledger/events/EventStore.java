@@ -46,6 +46,7 @@ public final class EventStore {
     private Env.Lane lane = Env.Lane.AT_ONCE;
 
     private LongPredicate fits = wanted -> true;
+    private LongPredicate fitsBriefly = wanted -> true;
     private long waitingBytes;
     private int reads;
     private long floor;
@@ -89,9 +90,15 @@ public final class EventStore {
         lane = next;
     }
 
-    /** Takes what says whether the disk has room for so many bytes. */
-    public void keepWithin(LongPredicate room) {
+    /** Takes what says whether the disk has room for so many bytes, and for so many that will soon free more. */
+    public void keepWithin(LongPredicate room, LongPredicate briefRoom) {
         fits = room;
+        fitsBriefly = briefRoom;
+    }
+
+    /** One copy may take room that no event and no batch gets, so that a burst cannot use it up. */
+    boolean hasRoomForOneCopy(long copyBytes) {
+        return fitsBriefly.test(waitingBytes + copyBytes);
     }
 
     /** Each shard may have most of a record in memory besides. */
@@ -122,13 +129,13 @@ public final class EventStore {
         return waitingBytes > MOST_WAITING_BYTES;
     }
 
-    /** Takes the newest snapshot, and for how long this node has run. It leaves the room to {@link #shareRoom} while that is at work. */
+    /** Takes the newest snapshot, and for how long this node has run. It leaves the room to {@link #shareRoom} while that is in charge. */
     public void trim(long snapshot, long upMicros) {
         logs.forEach(log -> log.writeIfBefore(snapshot - UNWRITTEN_MICROS));
         agedThrough = snapshot - keptMicros;
         long oldest = upMicros < Math.min(GRACE_MICROS, keptMicros) ? 0 : agedThrough;
         for (EventFile file = oldestFile();
-                file != null && ((bytes > mostBytes && !thinning.isBusy()) || file.through < oldest);
+                file != null && ((bytes > mostBytes && !thinning.isInCharge()) || file.through < oldest);
                 file = oldestFile()) {
             raiseFloor(file.through);
             log(file.shard).delete(file);

@@ -26,14 +26,17 @@ final class Thinning {
     private final EventStore store;
     private IntPredicate isDeleted = space -> false;
     private boolean busy;
+    private boolean waitsForRoom;
+    private boolean reviewing;
+    private long jobs;
 
     Thinning(EventStore store) {
         this.store = store;
     }
 
-    /** After a review, a store that is too full finds it idle only if no file can be thinned, as on a full disk. */
-    boolean isBusy() {
-        return busy;
+    /** If so, no whole file may go for room. On a full disk it waits, and so do new events. */
+    boolean isInCharge() {
+        return busy || waitsForRoom;
     }
 
     /** Whether it is at work, and half of the spare room is gone. */
@@ -50,8 +53,21 @@ final class Thinning {
         review();
     }
 
+    /** A lane that blocks has ended each job on return, and there may be too many for the stack. */
     private void review() {
-        if (busy || store.bytes <= store.mostBytes / 2) {
+        if (!reviewing) {
+            reviewing = true;
+            for (long before = -1; !busy && before != jobs; ) {
+                before = jobs;
+                beginJob();
+            }
+            reviewing = false;
+        }
+    }
+
+    private void beginJob() {
+        waitsForRoom = false;
+        if (store.bytes <= store.mostBytes / 2) {
             return;
         }
         long jobBytes = isUrgent() ? 2 * EventStore.MOST_WAITING_BYTES : EventStore.MOST_FILE_BYTES;
@@ -63,6 +79,7 @@ final class Thinning {
         } else if (store.bytes > withSpare) {
             var plan = new ThinningPlan(store, isDeleted);
             thin(plan.copies(store.bytes - (plan.spaceCount() > 1 ? withSpare : store.mostBytes), jobBytes));
+            waitsForRoom = plan.lacksRoom();
         }
     }
 
@@ -100,6 +117,7 @@ final class Thinning {
     private <T> void run(Function<Disk, T> job, Consumer<T> then) {
         var result = new ArrayList<T>();
         busy = true;
+        jobs++;
         store.onLane(0, disk -> result.add(job.apply(disk)), () -> {
             then.accept(result.get(0));
             busy = false;

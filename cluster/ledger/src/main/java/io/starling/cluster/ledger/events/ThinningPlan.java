@@ -23,6 +23,7 @@ final class ThinningPlan {
     private final Map<Integer, Long> bytesBySpace = new HashMap<>();
     private final Map<Integer, Queue<EventFile>> oldestBySpace = new TreeMap<>();
     private final Map<EventFile, Set<Integer>> losers = new HashMap<>();
+    private boolean lacksRoom;
 
     /** All closed files must have their tally. */
     ThinningPlan(EventStore store, IntPredicate isDeleted) {
@@ -59,7 +60,8 @@ final class ThinningPlan {
             long bytes = bytesOf(file).getOrDefault(space, 0L);
             read += losers.containsKey(file) ? 0 : file.bytes;
             freed += bytes;
-            if (!store.hasRoomFor(read - freed)) {
+            if (losers.isEmpty() ? !store.hasRoomForOneCopy(read - freed) : !store.hasRoomFor(read - freed)) {
+                lacksRoom = true;
                 break;
             }
             losers.computeIfAbsent(file, unused -> new HashSet<>()).add(space);
@@ -69,6 +71,11 @@ final class ThinningPlan {
             }
         }
         return grouped();
+    }
+
+    /** Whether the disk's room has ended {@link #copies}. */
+    boolean lacksRoom() {
+        return lacksRoom;
     }
 
     /** A remainder joins a small one before it, or a flood would leave ever more tiny files. */

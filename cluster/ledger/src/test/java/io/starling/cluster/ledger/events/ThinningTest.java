@@ -90,6 +90,26 @@ class ThinningTest {
         assertThat(store.bytes).isLessThan(SMALL.bytes());
     }
 
+    @ParameterizedTest(name = "with room for one copy: {0}")
+    @ValueSource(booleans = {true, false})
+    void aBurstOnAFullDiskCostsOnlyItsOwnEvents(boolean roomForOneCopy) {
+        fill(10, 1, space -> false);
+        store.keepWithin(bytes -> false, bytes -> roomForOneCopy);
+        for (int step = 0; step < 60; step++) {
+            store.log(0).add(step(100, 0));
+            store.shareRoom(space -> false);
+            store.trim(snapshot, 0);
+            settle();
+        }
+        assertThat(checkedReadStart(QUIET)).isZero();
+        assertThat(store.bytes < SMALL.bytes()).isEqualTo(roomForOneCopy);
+
+        store.keepWithin(bytes -> true, bytes -> true);
+        store.shareRoom(space -> false);
+        assertOnlyTheFloodHasAGap();
+        assertThat(store.bytes).isLessThan(SMALL.bytes());
+    }
+
     @Test
     void aFloodInAnotherShardLeavesAnOpenFileAndTheFloorAlone() {
         store.log(1).add(step(0, 1).toBuilder().removeRuns(0).build());
