@@ -372,6 +372,29 @@ paths:
             application/json:
               schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
+  /v1/waiting/writes:
+    post:
+      operationId: nameWaiting
+      summary: Names live writes that wait in their sender, so that only the results which they could change are stale. Needs the role write.
+      description: >-
+        None of them applies. Once they are taken over, they count for two seconds from the request, or until the cluster has them.
+        So leave them out of `/v1/waiting` and `Starling-Held` for 1.5 s, and name those that still wait again after one second, with `ms=1`.
+        It takes `Starling-Sent`.
+      parameters:
+        - {name: ms, in: query, required: true, description: How long the oldest has waited., schema: {type: integer, minimum: 1}}
+        - {name: givenUpMs, in: query, description: The sender gave them up so long ago. They count until 10 s after that., schema: {type: integer, minimum: 0}}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {type: string, description: The lines of `/v1/write`.}
+      responses:
+        "200":
+          description: The node has read them. It takes none over before `starling upgrade`, or while it is out of touch.
+          content:
+            application/json:
+              schema: {type: object, required: [takenOver], properties: {takenOver: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/sources:
     post:
       operationId: vouch

@@ -16,5 +16,9 @@ public final class CallHeaders {
     public static final Metadata.Key<String> SPACE_MADE =
             Metadata.Key.of("starling-space-made", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** A name for the caller, by which others are told of the trouble that it causes. */
+    public static final Metadata.Key<String> CLIENT =
+            Metadata.Key.of("starling-client", Metadata.ASCII_STRING_MARSHALLER);
+
     private CallHeaders() {}
 }

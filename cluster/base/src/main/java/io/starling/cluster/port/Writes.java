@@ -45,6 +45,7 @@ public final class Writes {
     private long heldNanos;
     private long droppedNanos;
     private long givenUpNanos;
+    private long waitingNanos;
     private long holdingNanos;
     private long sender;
 
@@ -95,6 +96,9 @@ public final class Writes {
             } else if (field.number() == WriteRequest.GIVEN_UP_MS_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 givenUpNanos = millisAsNanos(field);
+            } else if (field.number() == WriteRequest.WAITING_MS_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                waitingNanos = millisAsNanos(field);
             } else if (field.number() == WriteRequest.HOLDING_MS_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 holdingNanos = millisAsNanos(field);
@@ -260,6 +264,18 @@ public final class Writes {
     /** Unless it is 0, the writes must not apply: their sender gave them up so long ago, and only wants them checked. */
     public long givenUpNanos() {
         return givenUpNanos;
+    }
+
+    /** Unless it is 0, the writes must not apply either: they have waited so long in their sender, who only names them. */
+    public long waitingNanos() {
+        return waitingNanos;
+    }
+
+    /** For the same said beside the request, as in HTTP. */
+    public Writes named(long forNanos, long givenUpAgoNanos) {
+        waitingNanos = forNanos;
+        givenUpNanos = givenUpAgoNanos;
+        return this;
     }
 
     public int count() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
+import io.starling.cluster.follows.Follows;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
@@ -15,7 +16,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
-public final class Timeline {
+public final class Timeline implements Follows.Cuts {
 
     private static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
     private static final long LEAST_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -122,6 +123,7 @@ public final class Timeline {
     }
 
     /** The newest snapshot that the gateway has heard of, in a cut or from a host. */
+    @Override
     public long newest() {
         return Math.max(newestReported, snapshots.isEmpty() ? 0 : snapshots.getLong(snapshots.size() - 1));
     }
@@ -131,7 +133,7 @@ public final class Timeline {
         return Math.min(2 * LEAST_GRACE_NANOS, Math.max(LEAST_GRACE_NANOS, 5 * roundNanos / 2));
     }
 
-    /** How long ago the first later cut arrived, or 0 if none has. */
+    @Override
     public long lagNanos(long snapshot, long nowNanos) {
         int later = cutsThrough(snapshot);
         return later == snapshots.size() ? 0 : nowNanos - arrivedNanos.getLong(later);

@@ -27,7 +27,7 @@ public final class EncodedReply {
     private static final int MOST_HEADER_BYTES = 6;
 
     /** Room for the request's number, the time and the credit, which is all that a usual reply has besides. */
-    private static final int USUAL_REST_BYTES = 24;
+    private static final int USUAL_REST_BYTES = 27;
 
     private final int count;
     private final boolean brief;
@@ -89,8 +89,8 @@ public final class EncodedReply {
         return alike;
     }
 
-    EncodedReply granting(long creditNanos) {
-        rest.setCreditMs((int) (creditNanos / 1_000_000));
+    EncodedReply granting(long creditNanos, boolean takesNames) {
+        rest.setCreditMs((int) (creditNanos / 1_000_000)).setTakesNames(takesNames);
         return this;
     }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
@@ -75,7 +76,7 @@ final class Entrance implements Piece.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
-        if (request.givenUpNanos() > 0) {
+        if (request.givenUpNanos() > 0 || request.waitingNanos() > 0) {
             takeOver(
                     request,
                     arrival,
@@ -94,13 +95,25 @@ final class Entrance implements Piece.Listener {
     /** These writes are not to apply, so they use up none of their space's rate. */
     private void takeOver(Writes request, Arrival arrival, Consumer<Boolean> onVerdict) {
         Optional<Account> account = limits.accountOf(request);
-        if (account.isEmpty() || !arrival.isAwaited()) {
+        if (account.isEmpty() || !arrival.isAwaited() || (request.waitingNanos() > 0 && !takesNames())) {
             onVerdict.accept(false);
             return;
         }
-        long failedNanos = env.nanos() - request.givenUpNanos();
-        failures.onGivenUp(account.get().name(), request, failedNanos);
+        long now = env.nanos();
+        if (request.waitingNanos() > 0) {
+            failures.onNamed(account.get().name(), request, sentNanos(request, arrival, now));
+        } else {
+            failures.onGivenUp(account.get().name(), request, now - request.givenUpNanos());
+        }
         takeovers.confirm(onVerdict);
+    }
+
+    private boolean takesNames() {
+        return env.level().current() >= Level.SEVEN;
+    }
+
+    private long sentNanos(Writes request, Arrival arrival, long nowNanos) {
+        return nowNanos - Math.max(clock.ageNanos(request.stamp(), nowNanos), nowNanos - arrival.earliestNanos());
     }
 
     private void refuseForLimit(Writes request, Consumer<ByteString> reply) {
@@ -162,7 +175,7 @@ final class Entrance implements Piece.Listener {
     }
 
     private EncodedReply newReply(Writes request) {
-        return new EncodedReply(request, stampTime).granting(credit.ofSendersNanos());
+        return new EncodedReply(request, stampTime).granting(credit.ofSendersNanos(), takesNames());
     }
 
     private void letIn(Writes writes, Request request, long triedNanos) {

@@ -12,11 +12,15 @@ import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Gives tickets the rows of the live writes that have not applied here. Any thread may call it. */
 final class FailedWrites implements Tickets {
     private static final int UNPLACED_OVERHEAD_BYTES = 500;
+
+    /** A sender names the writes that still wait in it twice within this. */
+    private static final long NAMED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Env env;
     private final Voice voice;
@@ -104,22 +108,32 @@ final class FailedWrites implements Tickets {
                     voice.book.open(space, env.nanos() - request.holdingNanos()),
                     space,
                     request,
-                    failedNanos,
+                    failedNanos + Freshness.LAPSE_NANOS,
                     SortedRows::pickMarks);
         }
     }
 
+    /** They waited in their sender when it sent this request, or had been given up. */
+    void onNamed(String space, Writes request, long sentNanos) {
+        long lastsNanos = request.givenUpNanos() == 0 ? 0 : Freshness.LAPSE_NANOS - request.givenUpNanos();
+        fail(
+                voice.book.open(space, sentNanos - request.waitingNanos()),
+                space,
+                request,
+                env.nanos() + Math.max(lastsNanos, NAMED_NANOS),
+                rows -> rows.pick(Masks.ALL));
+    }
+
     private void onRefused(TicketBook.Entry ticket, String space, Writes request, long failedNanos) {
-        fail(ticket, space, request, failedNanos, rows -> rows.pick(Masks.ALL));
+        fail(ticket, space, request, failedNanos + Freshness.LAPSE_NANOS, rows -> rows.pick(Masks.ALL));
     }
 
     private void fail(
             TicketBook.Entry ticket,
             String space,
             Writes request,
-            long failedNanos,
+            long lapseNanos,
             Function<SortedRows, List<FailedRow>> pick) {
-        long lapseNanos = failedNanos + Freshness.LAPSE_NANOS;
         if (voice.book.hasRoom(space, request.bytes())) {
             request.admitOnly(request.count(), request.whyNotAll());
             SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));

@@ -36,8 +36,13 @@ final class Routes {
     private static final String FENCES = "/v1/fences/";
     private static final String SPACES = "/v1/spaces/";
     private static final String METRICS = "/metrics";
-    private static final Set<String> QUICK =
-            Set.of(WriteBody.PATH, SourceRoutes.WAITING, "/v1/query", WatchStream.PATH, "/readyz");
+    private static final Set<String> QUICK = Set.of(
+            WriteBody.PATH,
+            SourceRoutes.WAITING,
+            SourceRoutes.WAITING_WRITES,
+            "/v1/query",
+            WatchStream.PATH,
+            "/readyz");
 
     final LiveWriters writers;
 
@@ -185,6 +190,8 @@ final class Routes {
                         asked -> SourceRoutes.vouch(asked, asked.ports().writes()));
             case SourceRoutes.WAITING ->
                 new Route(POST, Role.WRITE, SourceRoutes::waiting, SourceRoutes.SENDER, SourceRoutes.MS);
+            case SourceRoutes.WAITING_WRITES ->
+                new Route(POST, Role.WRITE, SourceRoutes::waitingWrites, SourceRoutes.MS, SourceRoutes.GIVEN_UP_MS);
             case SourceRoutes.RETIRE ->
                 new Route(
                         POST,

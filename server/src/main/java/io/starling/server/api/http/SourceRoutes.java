@@ -4,8 +4,10 @@ import com.google.common.primitives.Ints;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
@@ -16,8 +18,11 @@ import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Retirements;
 import io.starling.server.api.guard.UrlParameters;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.SourceReader;
+import io.starling.server.api.json.WriteLines;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 
 /** Serves the paths on which a source vouches for its watermark, an operator retires it, and a sender tells its wait. */
 final class SourceRoutes {
@@ -26,6 +31,8 @@ final class SourceRoutes {
     static final String WAITING = "/v1/waiting";
     static final String SENDER = "sender";
     static final String MS = "ms";
+    static final String WAITING_WRITES = "/v1/waiting/writes";
+    static final String GIVEN_UP_MS = "givenUpMs";
 
     private SourceRoutes() {}
 
@@ -43,6 +50,32 @@ final class SourceRoutes {
                 Writes.of(word.build()).stamped(StampHeaders.read(exchange.request.headers())),
                 Arrival.live(port.nanos()),
                 reply -> exchange.run(() -> answer(exchange, "{}\n")));
+    }
+
+    /** Takes the lines of writes that wait in their sender. None of them applies. */
+    static void waitingWrites(Exchange exchange) {
+        long waitingNanos = nanosOf(exchange, MS);
+        long givenUpNanos = nanosOf(exchange, GIVEN_UP_MS);
+        if (waitingNanos == 0) {
+            throw BadInput.of("%s must be a whole number from 1", MS);
+        }
+        WritePort port = exchange.ports().writes();
+        Arrival arrival = Arrival.live(port.nanos());
+        Stamp stamp = StampHeaders.read(exchange.request.headers());
+        exchange.read(new WholeBody(exchange, lines -> {
+            Writes named = WriteLines.encode(new ByteBuilder().add(lines));
+            named.restrict();
+            port.write(
+                    named.named(waitingNanos, givenUpNanos).stamped(stamp),
+                    arrival,
+                    reply -> exchange.run(() -> answer(
+                            exchange,
+                            "{\"takenOver\":" + WriteReply.parseFrom(reply).getTakenOver() + "}\n")));
+        }));
+    }
+
+    private static long nanosOf(Exchange exchange, String millis) {
+        return TimeUnit.MILLISECONDS.toNanos(Ints.saturatedCast(UrlParameters.whole(exchange.request, millis)));
     }
 
     static void vouch(Exchange exchange, WritePort port) {

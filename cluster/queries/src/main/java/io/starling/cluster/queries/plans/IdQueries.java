@@ -6,8 +6,9 @@ import io.starling.api.v1.Change;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
-import io.starling.cluster.queries.follows.Followed;
-import io.starling.cluster.queries.follows.Follows;
+import io.starling.cluster.follows.Followed;
+import io.starling.cluster.follows.Follows;
+import io.starling.cluster.timeline.Reported;
 import io.starling.model.Includes;
 import io.starling.model.Ranges;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
@@ -31,6 +32,7 @@ final class IdQueries {
     private static final int WEIGHT_PER_REVIEW = 2000;
 
     private final Follows follows;
+    private final Reported published = new Reported();
 
     /** The queries that a ledger node has just refused, with its name. */
     private final Map<IdQuery, String> refused = new LinkedHashMap<>();
@@ -89,7 +91,7 @@ final class IdQueries {
 
         @Override
         public void onLost() {
-            interrupt(follows.published.newest());
+            interrupt(published.newest());
         }
 
         @Override
@@ -106,7 +108,7 @@ final class IdQueries {
                 return false;
             }
             if (!plan.audience.isReading()) {
-                interrupt(follows.published.before(snapshot));
+                interrupt(published.before(snapshot));
                 close(plan);
                 plan.onLeftBehind();
             } else if (plan.isLive()) {
@@ -129,7 +131,7 @@ final class IdQueries {
             ChangeBuffer packed = takeChange(snapshot);
             plan.onCatchingUp(snapshot, packed.array(), 0, packed.size(), false);
             plan.enter(Plan.State.LIVE);
-            plan.onTied(follows.published, snapshot);
+            plan.onTied(published, snapshot);
             plan.onLive(snapshot);
             if (plan.once) {
                 close(plan);
@@ -149,7 +151,7 @@ final class IdQueries {
         private void interrupt(long exactAt) {
             if (plan.isLive()) {
                 plan.enter(Plan.State.STARTING);
-                plan.onUntied(follows.published);
+                plan.onUntied(published);
                 plan.onInterrupted(exactAt);
             }
         }
@@ -222,6 +224,7 @@ final class IdQueries {
         refused.forEach((query, node) -> rest(query.plan, node, nowNanos));
         refused.clear();
         follows.publish(snapshot -> {
+            published.add(snapshot);
             Set<IdQuery> queries = due;
             due = new LinkedHashSet<>();
             queries.stream().filter(query -> !query.publish(snapshot)).forEach(due::add);

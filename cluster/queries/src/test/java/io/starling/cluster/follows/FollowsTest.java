@@ -1,4 +1,4 @@
-package io.starling.cluster.queries.follows;
+package io.starling.cluster.follows;
 
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;

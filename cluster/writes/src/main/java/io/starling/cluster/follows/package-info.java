@@ -3,6 +3,6 @@
  * queries, streams or regions.
  */
 @NullMarked
-package io.starling.cluster.queries.follows;
+package io.starling.cluster.follows;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package io.starling.cluster.queries.follows;
+package io.starling.cluster.follows;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Member;

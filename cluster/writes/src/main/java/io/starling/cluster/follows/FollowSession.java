@@ -1,4 +1,4 @@
-package io.starling.cluster.queries.follows;
+package io.starling.cluster.follows;
 
 import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Env;

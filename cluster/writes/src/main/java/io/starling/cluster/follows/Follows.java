@@ -1,4 +1,4 @@
-package io.starling.cluster.queries.follows;
+package io.starling.cluster.follows;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -8,8 +8,6 @@ import io.starling.api.v1.Member;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
-import io.starling.cluster.timeline.Reported;
-import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.Sighting;
 import io.starling.cluster.wire.View;
@@ -42,8 +40,14 @@ public final class Follows {
     private static final long LEAST_UNPUBLISHED_BYTES = 8 << 20;
     private static final long NEWS_BYTES = 200;
 
-    /** The snapshots that have been published. */
-    public final Reported published = new Reported();
+    /** What the node has heard of the cuts. */
+    public interface Cuts {
+        /** The newest snapshot, or 0. */
+        long newest();
+
+        /** How long ago the first later cut arrived, or 0 if none has. */
+        long lagNanos(long snapshot, long nowNanos);
+    }
 
     private record News(FollowSession session, Sighting sighting) {
         long bytes() {
@@ -54,7 +58,7 @@ public final class Follows {
     private record Refusal(Followed object, String node) {}
 
     private final Env env;
-    private final Timeline timeline;
+    private final Cuts cuts;
     private final Map<ByteString, Followed> byId = new HashMap<>();
     private final ObjectLinkedOpenHashSet<Followed> unplaced = new ObjectLinkedOpenHashSet<>();
     private final List<Refusal> refusals = new ArrayList<>();
@@ -68,13 +72,14 @@ public final class Follows {
     /** By shard. A session waits for all its shards, so one empty copy would keep the others going round. */
     private List<List<String>> wholeCopies = List.of();
 
+    private long published;
     private int keys;
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
-    public Follows(Env env, Timeline timeline, long heapBytes) {
+    public Follows(Env env, Cuts cuts, long heapBytes) {
         mostUnpublishedBytes = Math.max(LEAST_UNPUBLISHED_BYTES, heapBytes / HEAP_PARTS_FOR_UNPUBLISHED);
         this.env = env;
-        this.timeline = timeline;
+        this.cuts = cuts;
     }
 
     public Followed follow(int space, String id, Followed.Listener listener) {
@@ -101,6 +106,11 @@ public final class Follows {
         }
     }
 
+    /** The newest snapshot that has been published, or 0. */
+    public long published() {
+        return published;
+    }
+
     public void onView(View view) {
         wholeCopies =
                 view.getShardsList().stream().map(Configuration::wholeCopies).toList();
@@ -121,12 +131,12 @@ public final class Follows {
         }
         placeSome();
         sessions.values().forEach(session -> session.sendIfAtLeast(1));
-        newsAt(timeline.newest()); // So that it has snapshots in common with every region host.
+        newsAt(cuts.newest()); // So that it has snapshots in common with every region host.
     }
 
     /** Called several times a second. */
     public void keepSessions() {
-        if (unplaced.isEmpty() && timeline.lagNanos(published.newest(), env.nanos()) < LEAST_PATIENCE_NANOS / 2) {
+        if (unplaced.isEmpty() && cuts.lagNanos(published, env.nanos()) < LEAST_PATIENCE_NANOS / 2) {
             patienceNanos = Math.max(LEAST_PATIENCE_NANOS, patienceNanos / 4);
         }
         sessions.values().forEach(session -> session.sendIfAtLeast(0));
@@ -170,8 +180,8 @@ public final class Follows {
         while (!unpublished.isEmpty() && isComplete(unpublished.firstKey())) {
             Map.Entry<Long, List<News>> first = unpublished.pollFirstEntry();
             first.getValue().forEach(Follows::apply);
-            published.add(first.getKey());
-            onSnapshot.accept(published.newest());
+            published = Math.max(published, first.getKey());
+            onSnapshot.accept(published);
         }
     }
 
@@ -189,7 +199,7 @@ public final class Follows {
     }
 
     private long lateNanos(FollowSession session, long nowNanos) {
-        return Math.min(nowNanos - session.openedNanos, timeline.lagNanos(session.through, nowNanos));
+        return Math.min(nowNanos - session.openedNanos, cuts.lagNanos(session.through, nowNanos));
     }
 
     private boolean isComplete(long snapshot) {
@@ -256,7 +266,7 @@ public final class Follows {
         String node = nodeOf(object.shard);
         if (!node.isEmpty()) {
             object.key = ++keys & Integer.MAX_VALUE;
-            long from = Math.max(published.newest(), timeline.newest());
+            long from = Math.max(published, cuts.newest());
             sessions.computeIfAbsent(node, same -> new FollowSession(env, node, from))
                     .add(object);
         }
