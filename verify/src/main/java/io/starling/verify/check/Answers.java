@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 /** The second pass over a history: judges every answer. */
 final class Answers implements Consumer<Event>, Stream.Claims {
     /** Progress that counts as fresh until the next comes, or until its ping is too old. */
-    private record Fresh(Event event, long snapshot, long untilMicros) {}
+    private record Fresh(Event event, long snapshot, long untilMicros, List<Shown> results) {}
 
     private final Findings findings;
     private final Fleet fleet;
@@ -71,7 +71,8 @@ final class Answers implements Consumer<Event>, Stream.Claims {
     }
 
     @Override
-    public void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {
+    public void onProgress(
+            Event event, Progress progress, long pingMicros, long madeAfterMicros, List<Stream.Standing> included) {
         Fresh previous = freshByGateway.remove(event.source());
         if (previous != null) {
             checkFresh(previous, event.got());
@@ -85,8 +86,9 @@ final class Answers implements Consumer<Event>, Stream.Claims {
                             + " ms, sent after " + write);
         }
         if (!progress.getStale() && pingMicros >= 0 && event.got() < pingMicros + Times.FRESH_MICROS) {
+            List<Shown> results = included.stream().map(Stream.Standing::shown).toList();
             freshByGateway.put(
-                    event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS));
+                    event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS, results));
         }
         outages.onProgress(event, madeAfterMicros, !progress.getStale());
     }
@@ -97,7 +99,12 @@ final class Answers implements Consumer<Event>, Stream.Claims {
     }
 
     private void checkFresh(Fresh fresh, long replacedMicros) {
-        times.checkFresh(fresh.event, Math.min(fresh.untilMicros, replacedMicros), fresh.snapshot);
+        times.freshness.check(fresh.event, Math.min(fresh.untilMicros, replacedMicros), fresh.snapshot, fresh.results);
+    }
+
+    private void checkFresh(Event event, Answer answer) {
+        var result = Shown.of(event.request(Query.parser()), answer, true);
+        times.freshness.check(event, event.sent(), answer.getSnapshot(), List.of(result));
     }
 
     private void checkStanding(Event event, Stream.Standing standing, long snapshot, List<Member> news) {
@@ -127,7 +134,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         List<Member> members = answer.getMembersList();
         times.checkFirstAnswer(event, event.sent(), answer.getSnapshot());
         if (!answer.getStale()) {
-            times.checkFresh(event, event.sent(), answer.getSnapshot());
+            checkFresh(event, answer);
         }
         fleet.checkAnswer(event, query, answer, member -> Detail.EVERYTHING);
         if (query.hasNearest()
@@ -175,7 +182,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         if (event.kind() == Event.Kind.HEARD) {
             times.checkFirstAnswer(event, event.sent(), snapshot);
         } else if (!answer.getStale()) {
-            times.checkFresh(event, event.sent(), snapshot);
+            checkFresh(event, answer);
         }
         if (snapshot != 0 && event.kind() != Event.Kind.GLANCE) {
             findings.count(event.kind() == Event.Kind.HEARD ? "listeners' results" : "client results");

@@ -72,6 +72,11 @@ final class ClusterClock {
                 && lastBelowSevenMicros < toMicros + LEARNING_MICROS;
     }
 
+    /** Whether a gateway may have had level 7 at this moment. */
+    boolean mayHaveSeven(long micros) {
+        return firstAtSevenMicros != Long.MAX_VALUE && lastBelowSevenMicros < micros + LEARNING_MICROS;
+    }
+
     /** The last moment up to this one at which the cluster served. */
     long lastServed(long snapshot) {
         Map.Entry<Long, Told> last = downtimes.floorEntry(snapshot);

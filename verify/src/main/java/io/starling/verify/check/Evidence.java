@@ -70,7 +70,8 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
     }
 
     @Override
-    public void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {
+    public void onProgress(
+            Event event, Progress progress, long pingMicros, long madeAfterMicros, List<Stream.Standing> included) {
         onShown(event, progress.getSnapshot(), List.of());
     }
 
@@ -98,7 +99,6 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
             if (attempt.holds()) {
                 times.clock.onWritten(attempt.snapshot());
                 times.acknowledged.note(event.got(), attempt.snapshot(), event);
-                times.arrived.note(event.reached(), attempt.snapshot(), event);
             }
         }
     }

@@ -2,6 +2,7 @@ package io.starling.verify.check;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail.Reason;
+import io.starling.verify.fresh.DueWrites;
 import io.starling.verify.fresh.DueWrites.Lack;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ final class Lacks {
             Lack lack = write.isMark()
                     ? ofMark(write, times)
                     : new Lack(reached.getOrDefault(write.version, 0L), snapshot -> true);
-            times.due.add(times.tries.of(write), lack, write::toString);
+            List<DueWrites.Try> tries = times.tries.of(write);
+            times.freshness.add(write, tries, lack, write.isMark() && !write.isKeyless() ? ofKeyed(write) : lack);
         }
     }
 
@@ -77,6 +79,11 @@ final class Lacks {
                             .anyMatch(name ->
                                     without.contains(name) && !with.marks().containsKey(name));
         });
+    }
+
+    /** A snapshot lacks a mark that has a key until that is settled, wherever its object goes meanwhile. */
+    private static Lack ofKeyed(Operation mark) {
+        return new Lack(mark.wasRefused() ? Long.MAX_VALUE : mark.settledAt(), snapshot -> true);
     }
 
     private static long before(Operation write, Times times) {

@@ -67,6 +67,10 @@ final class Question {
                 && (!member.hasHeading() || member.getHeading() == report.getHeading());
     }
 
+    boolean isAsFar(State one, State other) {
+        return !hasCentre() || Math.abs(meters(one) - meters(other)) <= 2 * PRECISION_METERS;
+    }
+
     boolean hasCentre() {
         return query.hasNearest() || query.hasCircle();
     }

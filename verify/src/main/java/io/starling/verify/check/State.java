@@ -129,6 +129,10 @@ record State(
         return new State(version, report, point, reported, dated, tags, left, ofTags, fields);
     }
 
+    State withMarksOf(State other) {
+        return new State(version, report, point, reported, dated, tags, other.marks, ofTags, fields);
+    }
+
     /** Each mark that has a holder, with that holder. */
     Map<String, String> holders() {
         return Maps.filterValues(Maps.transformValues(marks, Tenure::holder), holder -> !holder.isEmpty());

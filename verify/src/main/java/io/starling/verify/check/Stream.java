@@ -42,8 +42,10 @@ final class Stream {
          * @param pingMicros when the ping that it answers was sent, or -1
          * @param madeAfterMicros when the newest ping or watch was sent that the stream has answered so far, plus the
          *     time that its heartbeats since then have taken
+         * @param included the queries that it speaks for
          */
-        default void onProgress(Event event, Progress progress, long pingMicros, long madeAfterMicros) {}
+        default void onProgress(
+                Event event, Progress progress, long pingMicros, long madeAfterMicros, List<Standing> included) {}
 
         default void onViolation(Violation kind, Event event, String detail) {}
     }
@@ -68,6 +70,10 @@ final class Stream {
             var answer = Answer.newBuilder().setSnapshot(snapshot).addAllMembers(members.values());
             count.ifPresent(answer::setCount);
             return answer.build();
+        }
+
+        Shown shown() {
+            return Shown.of(watch.getQuery(), resultAt(through), watch.getMoves());
         }
     }
 
@@ -187,20 +193,25 @@ final class Stream {
             claims.onViolation(Violation.SNAPSHOT_WENT_BACK, event, "progress " + snapshot + " after " + progressed);
         }
         progressed = snapshot;
+        List<Standing> included = new ArrayList<>();
         byNumber.forEach((number, standing) -> {
             if (!standing.dropped
                     && standing.through != 0
-                    && standing.through < snapshot
                     && !progress.getExceptList().contains(number)) {
+                included.add(standing);
+            }
+        });
+        for (Standing standing : included) {
+            if (standing.through < snapshot) {
                 claims.onUnchanged(event, standing, snapshot);
                 standing.through = snapshot;
             }
-        });
+        }
         long pinged = pingMicros.getOrDefault(progress.getPong(), -1L);
         if (pinged < 0 && progress.getPong() != 0) {
             claims.onViolation(Violation.FALSE_PONG, event, "no ping had the token " + progress.getPong());
         }
         madeAfterMicros = Math.max(madeAfterMicros, pinged);
-        claims.onProgress(event, progress, pinged, madeAfterMicros);
+        claims.onProgress(event, progress, pinged, madeAfterMicros, included);
     }
 }

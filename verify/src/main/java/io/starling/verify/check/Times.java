@@ -12,9 +12,6 @@ final class Times {
     /** Writes, by when their acknowledgement came. */
     final Frontier acknowledged = new Frontier();
 
-    /** Acknowledged writes, by when a gateway is known to have had them. */
-    final Frontier arrived = new Frontier();
-
     /** Every snapshot that the cluster named, by when it was heard. */
     final Frontier shown = new Frontier();
 
@@ -22,11 +19,12 @@ final class Times {
 
     final ClaimedGaps gaps;
     final Tries tries;
-    final DueWrites due = new DueWrites();
+    final Freshness freshness;
 
     private final Findings findings;
 
-    Times(Findings findings, List<Fault> faults) {
+    Times(Findings findings, Fleet fleet, List<Fault> faults) {
+        freshness = new Freshness(findings, fleet, shown, clock);
         tries = new Tries(faults);
         gaps = new ClaimedGaps(findings, faults);
         this.findings = findings;
@@ -39,25 +37,6 @@ final class Times {
             findings.add(Violation.MISSED_OWN_WRITE, event, () -> "answered at " + snapshot + " after " + write);
         } else if (snapshot < any.snapshot()) {
             findings.add(Violation.SNAPSHOT_WENT_BACK, event, () -> "answered at " + snapshot + " after " + any);
-        }
-    }
-
-    void checkFresh(Event event, long freshAtMicros, long snapshot) {
-        findings.count("claims of freshness");
-        Witness write = arrived.before(freshAtMicros - FRESH_MICROS);
-        if (snapshot < write.snapshot()) {
-            findings.add(
-                    Violation.LATE_UNMARKED,
-                    event,
-                    () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot + ", which lacks "
-                            + write);
-        } else {
-            due.lackedBy(snapshot, Math.min(event.got(), freshAtMicros), freshAtMicros)
-                    .ifPresent(lacked -> findings.add(
-                            Violation.TRIED_UNMARKED,
-                            event,
-                            () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot
-                                    + ", which lacks " + lacked));
         }
     }
 }

@@ -17,7 +17,7 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
     public static Verdict of(Consumer<Consumer<Event>> history, List<Fault> faults) {
         var findings = new Findings();
         var fleet = new Fleet(findings);
-        var times = new Times(findings, faults);
+        var times = new Times(findings, fleet, faults);
         var fences = new FenceEvents(findings, fleet);
         var evidence = new Evidence(findings, fleet, times, fences);
         history.accept(evidence);

@@ -30,7 +30,7 @@ public enum Violation {
     WRONG_CLAIM,
     /** A retry got another outcome or snapshot than the first attempt. */
     RETRY_DIFFERS,
-    /** A result counted as fresh without a write that had reached a gateway 500 ms before. */
+    /** A result counted as fresh without a write that had reached a gateway 500 ms before, and from level 7 would change it. */
     LATE_UNMARKED,
     /** The same without a write that was first tried 500 ms before, and had failed or still waited in the client. */
     TRIED_UNMARKED,

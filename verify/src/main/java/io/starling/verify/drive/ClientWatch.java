@@ -44,10 +44,12 @@ final class ClientWatch {
         var answer = Answer.newBuilder().setSnapshot(result.snapshot()).setStale(result.stale());
         Kind kind = Kind.GLANCE;
         Query query = Query.getDefaultInstance();
-        if (withMembers && result.version() > 0) {
-            kind = Kind.SAMPLE;
+        if (result.version() > 0) {
+            kind = withMembers ? Kind.SAMPLE : Kind.GLANCE;
             query = asked(result.version()).query;
-            answer.addAllMembers(result.members()).setCount(result.count());
+            if (withMembers || query.hasNearest()) {
+                answer.addAllMembers(result.members()).setCount(result.count());
+            }
         }
         loop.record(Event.of(kind, Event.CLIENT, before, loop.nowMicros(), query, answer.build())
                 .withNote(standing.name()));

@@ -3,18 +3,20 @@ package io.starling.verify.fresh;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 
 /**
- * No snapshot may be shown as fresh while it lacks a valid live write that was first tried over 500 ms before, whatever
- * came of that try. A write stops counting after 10 s without one. Times are microseconds on the checker's clock.
+ * A valid live write is due from 500 ms after its first try, whatever came of that, until 10 s have passed without one. It is late
+ * in each snapshot that lacks it. Times are microseconds on the checker's clock.
+ *
+ * @param <W> a write, as the checker knows it
  */
-public final class DueWrites {
+public final class DueWrites<W> {
     public static final long FRESH_MICROS = 500_000;
 
     private static final long LAPSE_MICROS = 10_000_000;
@@ -30,12 +32,19 @@ public final class DueWrites {
      */
     public record Lack(long before, LongPredicate at) {}
 
-    private record Spell(long firstMicros, long lastMicros, Lack lack, Supplier<String> write) {}
+    /** The time from one try of a write to another, with no lapse between them. */
+    public record Spell<W>(long firstMicros, long lastMicros, Lack lack, W write) {
+        @Override
+        public String toString() {
+            return "a write that was tried from %d to %d ms: %s"
+                    .formatted(firstMicros / 1000, Math.max(firstMicros, lastMicros) / 1000, write);
+        }
+    }
 
     /** For each slice of time, the spells that count in it, by {@link Lack#before}. */
-    private final Map<Long, TreeMap<Long, List<Spell>>> slices = new HashMap<>();
+    private final Map<Long, TreeMap<Long, List<Spell<W>>>> slices = new HashMap<>();
 
-    public void add(List<Try> tries, Lack lack, Supplier<String> write) {
+    public void add(List<Try> tries, Lack lack, W write) {
         List<Try> inOrder =
                 tries.stream().sorted(Comparator.comparingLong(Try::sentMicros)).toList();
         long firstMicros = Long.MAX_VALUE;
@@ -43,13 +52,13 @@ public final class DueWrites {
             Try last = inOrder.get(i);
             firstMicros = Math.min(firstMicros, last.deliveredMicros);
             if (i + 1 == inOrder.size() || inOrder.get(i + 1).deliveredMicros > last.sentMicros + LAPSE_MICROS) {
-                add(new Spell(firstMicros, last.sentMicros, lack, write));
+                add(new Spell<>(firstMicros, last.sentMicros, lack, write));
                 firstMicros = Long.MAX_VALUE;
             }
         }
     }
 
-    private void add(Spell spell) {
+    private void add(Spell<W> spell) {
         long last = (spell.lastMicros + LAPSE_MICROS) / SLICE_MICROS;
         for (long slice = (spell.firstMicros + FRESH_MICROS) / SLICE_MICROS; slice <= last; slice++) {
             slices.computeIfAbsent(slice, unused -> new TreeMap<>())
@@ -58,9 +67,9 @@ public final class DueWrites {
         }
     }
 
-    /** Names a write that forbids showing this snapshot as fresh for all the time between these two. */
-    public Optional<String> lackedBy(long snapshot, long fromMicros, long toMicros) {
-        List<Spell> spells = new ArrayList<>();
+    /** The writes that this snapshot lacks, and that are due at some time between these two. */
+    public List<Spell<W>> lackedBy(long snapshot, long fromMicros, long toMicros) {
+        Set<Spell<W>> spells = new LinkedHashSet<>();
         for (long slice = fromMicros / SLICE_MICROS; slice <= toMicros / SLICE_MICROS; slice++) {
             slices.getOrDefault(slice, new TreeMap<>())
                     .tailMap(snapshot, false)
@@ -71,11 +80,6 @@ public final class DueWrites {
                 .filter(spell -> Math.max(fromMicros, spell.firstMicros + FRESH_MICROS + 1)
                         <= Math.min(toMicros, spell.lastMicros + LAPSE_MICROS))
                 .filter(spell -> spell.lack.at.test(snapshot))
-                .findFirst()
-                .map(spell -> "a write that was tried from %d to %d ms: %s"
-                        .formatted(
-                                spell.firstMicros / 1000,
-                                Math.max(spell.firstMicros, spell.lastMicros) / 1000,
-                                spell.write.get()));
+                .toList();
     }
 }

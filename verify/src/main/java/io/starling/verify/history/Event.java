@@ -56,7 +56,7 @@ public record Event(
         WATCH_FRAME,
         /** A look at a standing query of the Java client: a Query and an Answer. The note is the query's name. */
         SAMPLE,
-        /** As a sample, without the members. */
+        /** As a sample, with members only for a nearest query. */
         GLANCE,
         /** As a sample, but the sum of the changes that its listener got. {@code sent} is when the query was asked. */
         HEARD,

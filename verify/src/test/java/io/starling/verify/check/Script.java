@@ -247,6 +247,10 @@ final class Script {
         return add(Kind.CLOCK, StatusRequest.getDefaultInstance(), status.build());
     }
 
+    Script atLevel(int level) {
+        return status(ClusterStatus.newBuilder().setLevel(level));
+    }
+
     Script down(long from, long to) {
         return status(ClusterStatus.newBuilder()
                 .addDowntimes(Downtime.newBuilder().setFrom(from).setTo(to)));

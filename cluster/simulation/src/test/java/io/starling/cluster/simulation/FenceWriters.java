@@ -150,6 +150,7 @@ final class FenceWriters {
                             .addAll(own);
                     own.forEach(
                             write -> history.settled(new Timeline.Event(write, snapshot, true), cluster.world.nanos()));
+                    history.acknowledged(snapshot);
                 });
     }
 

@@ -1,22 +1,23 @@
 package io.starling.cluster.simulation;
 
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Earshot.Knowledge;
+import io.starling.cluster.simulation.Freshness.Claim;
+import io.starling.cluster.simulation.Oracle.Shown;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.model.SpaceRules;
 import io.starling.verify.fresh.DueWrites;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the clients saw. Answers are judged at the end of the run, when retries have given every write an outcome and a
@@ -25,19 +26,12 @@ import java.util.function.Function;
 final class History {
     static final long FRESH_NANOS = DueWrites.FRESH_MICROS * 1000;
 
-    /** A claim that a snapshot covers every write that had reached a gateway by some time. */
-    private record Coverage(String what, long snapshot, long arrivedByNanos) {}
-
-    private record Fresh(String what, long snapshot, long atMicros, Knowledge knowledge) {}
-
     /** @param needed what it takes to know of it */
     record Try(DueWrites.Try times, Knowledge needed) {
         boolean isKnownWith(Knowledge knowledge) {
             return knowledge.throughNanos() >= needed.throughNanos() && (knowledge.ofLibrary() || !needed.ofLibrary());
         }
     }
-
-    private record Tried(Write write, long earliestSnapshot, List<Try> tries) {}
 
     final StepTimes steps = new StepTimes();
 
@@ -47,14 +41,15 @@ final class History {
     /** Takes a node, or {@link Cluster#CLIENTS}. */
     Function<String, Knowledge> knowledgeAt = place -> Knowledge.ALL;
 
+    /** The highest that any node has had. */
+    IntSupplier level = Level::ofThisRelease;
+
     private final World world;
     private final Map<String, List<Timeline.Event>> events = new LinkedHashMap<>();
     private final Map<String, List<Timeline.Doubt>> doubts = new HashMap<>();
     private final List<Consumer<Oracle>> answers = new ArrayList<>();
-    private final List<Coverage> claims = new ArrayList<>();
-    private final List<Coverage> arrivals = new ArrayList<>();
-    private final List<Fresh> fresh = new ArrayList<>();
-    private final List<Tried> tried = new ArrayList<>();
+    private final Freshness freshness = new Freshness(steps);
+    private long newestAcknowledged;
     private long newestSnapshot;
 
     History(World world, List<String> ids) {
@@ -70,6 +65,15 @@ final class History {
     /** The newest snapshot that any client has heard of. No later query may be answered from an older one. */
     long newestSnapshot() {
         return newestSnapshot;
+    }
+
+    /** The newest snapshot that a write was acknowledged with. No pong passes that. */
+    long newestAcknowledged() {
+        return newestAcknowledged;
+    }
+
+    void acknowledged(long snapshot) {
+        newestAcknowledged = Math.max(newestAcknowledged, snapshot);
     }
 
     void saw(long snapshot) {
@@ -90,7 +94,7 @@ final class History {
     void settled(Timeline.Event event, long arrivedByNanos) {
         events.get(event.write().getId()).add(event);
         if (event.applied()) {
-            arrivals.add(new Coverage(event.write().getId(), event.snapshot(), arrivedByNanos));
+            freshness.applied(event.write(), event.snapshot(), arrivedByNanos);
         }
     }
 
@@ -102,21 +106,28 @@ final class History {
         answers.add(check);
     }
 
-    /** A result was not stale at this time and place. */
-    void calledFresh(String what, String place, long snapshot, long atNanos) {
-        covers(what, snapshot, atNanos - FRESH_NANOS);
-        fresh.add(new Fresh(what, snapshot, atNanos / 1000, knowledgeAt.apply(place)));
+    /** These results were not stale at this time and place. None is older than the snapshot. */
+    void calledFresh(String what, String place, long snapshot, long atNanos, List<Shown> results) {
+        freshness.add(new Claim(what, snapshot, atNanos - FRESH_NANOS, onlyFor(results), knowledgeAt.apply(place)));
+    }
+
+    /** A pong, with the results that its stream did not call stale. */
+    void ponged(String what, long snapshot, long pingNanos, List<Shown> results) {
+        freshness.add(new Claim(what, snapshot, pingNanos, onlyFor(results), null));
+    }
+
+    private @Nullable List<Shown> onlyFor(List<Shown> results) {
+        return level.getAsInt() >= Level.SEVEN ? results : null;
     }
 
     /** Has a live write count for freshness from its first try, whatever came of that. No snapshot so far holds it. */
     Consumer<Try> triesOf(Write write) {
-        var each = new Tried(write, newestSnapshot + 1, new ArrayList<>());
-        tried.add(each);
-        return each.tries::add;
+        return freshness.triesOf(write, newestSnapshot + 1);
     }
 
+    /** The snapshot is said to hold every write that had reached a gateway by that time. */
     void covers(String what, long snapshot, long arrivedByNanos) {
-        claims.add(new Coverage(what, snapshot, arrivedByNanos));
+        freshness.add(new Claim(what, snapshot, arrivedByNanos, null, null));
     }
 
     /** Returns how many answers were right. */
@@ -135,52 +146,12 @@ final class History {
             var settled = new Oracle(objects);
             answers.forEach(check -> check.accept(settled));
         }
-        judgeFreshness();
-        judgeTries(objects);
+        freshness.judge(objects);
         return answers.size();
     }
 
-    private void judgeTries(Map<String, Timeline> objects) {
-        Map<Knowledge, DueWrites> due = new HashMap<>();
-        BiFunction<Fresh, Knowledge, Optional<String>> lacked =
-                (claim, knowledge) -> due.computeIfAbsent(knowledge, unused -> dueWith(knowledge, objects))
-                        .lackedBy(claim.snapshot, claim.atMicros, claim.atMicros);
-        for (Fresh claim : fresh) {
-            lacked.apply(claim, Knowledge.ALL)
-                    .flatMap(any -> lacked.apply(claim, claim.knowledge))
-                    .ifPresent(write -> {
-                        throw new Violation(Promise.TRIED, claim + " lacks " + write.replace('\n', ' '));
-                    });
-        }
-    }
-
-    private DueWrites dueWith(Knowledge knowledge, Map<String, Timeline> objects) {
-        var due = new DueWrites();
-        for (Tried each : tried) {
-            due.add(
-                    each.tries.stream()
-                            .filter(one -> one.isKnownWith(knowledge))
-                            .map(Try::times)
-                            .toList(),
-                    objects.get(each.write.getId()).lackOf(each.write, each.earliestSnapshot),
-                    each::toString);
-        }
-        return due;
-    }
-
-    private void judgeFreshness() {
-        arrivals.sort(Comparator.comparingLong(Coverage::arrivedByNanos));
-        var latestByArrival = new TreeMap<Long, Coverage>();
-        Coverage latest = null;
-        for (Coverage arrival : arrivals) {
-            latest = latest == null || arrival.snapshot > latest.snapshot ? arrival : latest;
-            latestByArrival.put(arrival.arrivedByNanos, latest);
-        }
-        for (Coverage claim : claims) {
-            Map.Entry<Long, Coverage> before = latestByArrival.lowerEntry(claim.arrivedByNanos);
-            if (before != null && before.getValue().snapshot > claim.snapshot) {
-                throw new Violation(Promise.FRESH, claim + " does not cover the write " + before.getValue());
-            }
-        }
+    /** Call after {@link #judge}. */
+    int resultsPastLateWrites() {
+        return freshness.resultsPastLateWrites();
     }
 }

@@ -71,11 +71,12 @@ final class LibraryRider {
             }
             history.requireAtLeast(what, result.snapshot(), snapshot);
             snapshot = result.snapshot();
-            if (!result.stale()) {
-                history.calledFresh(what, Cluster.CLIENTS, snapshot, world.nanos());
-            }
             Query asked = versions.get((int) result.version() - 1);
             boolean idsOnly = !moves && !asked.hasNearest() && !asked.hasIds();
+            if (!result.stale()) {
+                var shown = new Oracle.Shown(asked, snapshot, result.members(), idsOnly);
+                history.calledFresh(what, Cluster.CLIENTS, snapshot, world.nanos(), List.of(shown));
+            }
             history.answered(oracle ->
                     oracle.checkResult(what, asked, result.snapshot(), result.members(), result.count(), idsOnly));
         }

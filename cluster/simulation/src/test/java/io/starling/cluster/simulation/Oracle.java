@@ -3,6 +3,7 @@ package io.starling.cluster.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Answer;
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -10,7 +11,9 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Timeline.State;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.verify.fresh.LateEffects;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,19 @@ final class Oracle {
         IN,
         EITHER,
         OUT
+    }
+
+    /** A result as its reader has it. With {@code idsOnly}, members may show older reports. */
+    record Shown(Query query, long snapshot, List<Member> members, boolean idsOnly) {
+        static Shown of(Query query, Answer answer) {
+            return new Shown(query, answer.getSnapshot(), answer.getMembersList(), false);
+        }
+
+        @Override
+        public String toString() {
+            return TextFormat.printer().emittingSingleLine(true).printToString(query) + " at " + snapshot + " with "
+                    + members.stream().map(Member::getId).toList();
+        }
     }
 
     private final Map<String, Timeline> objects;
@@ -54,6 +70,17 @@ final class Oracle {
                                             .map(m -> m.getId() + "#" + m.getSeq() + "@" + m.getMeters())
                                             .toList()));
         }
+    }
+
+    /** Whether the result would be another for certain, had this object some of these writes as well. */
+    boolean isChangedBy(Shown result, String id, List<Timeline.Late> late) {
+        var scan = new Scan(result.query, result.snapshot, result.members, result.idsOnly);
+        Timeline timeline = objects.get(id);
+        return timeline.at(result.snapshot).stream()
+                .allMatch(without ->
+                        LateEffects.of(without, late, (state, one) -> timeline.with(state, one, result.snapshot))
+                                .stream()
+                                .anyMatch(with -> scan.differs(id, without, with)));
     }
 
     /** An object that is null, unplaced or expired counts as absent. */
@@ -182,6 +209,42 @@ final class Oracle {
             return members.isEmpty() && count >= least && count <= most
                     ? null
                     : "a count of " + count + ", not from " + least + " to " + most;
+        }
+
+        boolean differs(String id, State without, State with) {
+            if (query.getCount()) {
+                return EnumSet.of(fit(without, id), fit(with, id)).equals(EnumSet.of(Fit.IN, Fit.OUT));
+            } else if (members.stream().anyMatch(member -> member.getId().equals(id))) {
+                return fit(with, id) == Fit.OUT
+                        || fit(without, id) == Fit.OUT
+                        || (!idsOnly && !looksAlike(without, with));
+            }
+            Member kth =
+                    query.hasNearest() && members.size() == query.getNearest().getK()
+                            ? members.get(members.size() - 1)
+                            : null;
+            lastSpot = kth == null || query.getAheadSeconds() > 0
+                    ? null
+                    : Spot.ofDegrees(kth.getLonE7() / 1e7, kth.getLatE7() / 1e7);
+            return isMissed(id, List.of(with), kth);
+        }
+
+        /** A report that changes nothing but its seq and its time is no change. */
+        private boolean looksAlike(State one, State other) {
+            List<Include> asked = query.getIncludeList();
+            return Objects.equals(one.spot(), other.spot())
+                    && one.tags().equals(other.tags())
+                    && one.marks().equals(other.marks())
+                    && (!asked.contains(Include.FIELDS)
+                            || one.fields().values().equals(other.fields().values()))
+                    && (!asked.contains(Include.SPEED)
+                            || one.report().getSpeed() == other.report().getSpeed())
+                    && (!asked.contains(Include.HEADING)
+                            || one.report().getHeading() % 360 == other.report().getHeading() % 360)
+                    && (query.hasWithin()
+                            || query.hasIds()
+                            || Math.abs(centre.metersTo(where(one)) - centre.metersTo(where(other)))
+                                    <= 2 * SLACK_METERS);
         }
 
         private boolean isMissed(String id, List<State> states, @Nullable Member kth) {

@@ -63,7 +63,12 @@ final class Readers {
     private void check(Gateway gateway, String what, Query query, Answer answer, long least, long askedNanos) {
         history.requireAtLeast(what, answer.getSnapshot(), least);
         if (!answer.getStale()) {
-            history.calledFresh(what, gateway.machine.name(), answer.getSnapshot(), askedNanos);
+            history.calledFresh(
+                    what,
+                    gateway.machine.name(),
+                    answer.getSnapshot(),
+                    askedNanos,
+                    List.of(Oracle.Shown.of(query, answer)));
         }
         history.answered(oracle -> oracle.checkResult(
                 what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));

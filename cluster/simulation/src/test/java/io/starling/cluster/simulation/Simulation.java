@@ -33,7 +33,14 @@ final class Simulation {
     static final long SEEDS_WITHOUT_FIELDS = 10_000;
 
     /** What a run did. Equal summaries mean equal runs. */
-    record Summary(long fingerprint, long simulatedMillis, int writes, int answers, int regions, int faults) {}
+    record Summary(
+            long fingerprint,
+            long simulatedMillis,
+            int writes,
+            int answers,
+            int resultsPastLateWrites,
+            int regions,
+            int faults) {}
 
     private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7);
     private static final int LARGE = 12;
@@ -161,6 +168,7 @@ final class Simulation {
                     history.judge()
                             + tenants.stream().mapToInt(Tenant::judge).sum()
                             + (fences == null ? 0 : fences.judge()),
+                    history.resultsPastLateWrites(),
                     moments.count(Moment.Kind.REGIONS),
                     log.size() - 1);
         } catch (RuntimeException | AssertionError failure) {
@@ -205,6 +213,8 @@ final class Simulation {
             loseOneNode();
         } else if (extra == 2) {
             overload();
+        } else if (extra < 7) {
+            makeWritesLate();
         }
         loaded = false;
         proveProgress();
@@ -245,9 +255,11 @@ final class Simulation {
     private void countTries() {
         var earshot = new Earshot(cluster);
         history.knowledgeAt = earshot::knowledgeAt;
+        history.level = cluster.releases::reached;
         writers.earshot = earshot;
         for (Tenant tenant : tenants) {
             tenant.history.knowledgeAt = earshot::knowledgeAt;
+            tenant.history.level = cluster.releases::reached;
             tenant.writers.earshot = earshot;
         }
     }
@@ -411,6 +423,17 @@ final class Simulation {
                 .orElseThrow();
         note("retire " + victim);
         cluster.drainAt(other, DrainRequest.newBuilder().setNode(victim).build());
+    }
+
+    /** A few writes at a time are late while the cluster serves, so that only the results which they could change are stale. */
+    private void makeWritesLate() {
+        note("late writes");
+        long nanos = millis(random.nextInt(1_500, 3_000));
+        writers.obstructsUntilNanos = world.nanos() + nanos;
+        world.runFor(nanos);
+        if (random.nextInt(3) == 0) {
+            bout();
+        }
     }
 
     private void overload() {

@@ -11,6 +11,7 @@ public final class Sweep {
     private final LongAdder millis = new LongAdder();
     private final LongAdder writes = new LongAdder();
     private final LongAdder answers = new LongAdder();
+    private final LongAdder passed = new LongAdder();
     private final LongAdder regions = new LongAdder();
     private final LongAdder faults = new LongAdder();
     private final LongAdder failures = new LongAdder();
@@ -45,7 +46,7 @@ public final class Sweep {
     private void printTotals() {
         System.out.printf(
                 "%d of %d seeds failed, in %d s. The others ran %d simulated s, with %d faults and repairs, %d regions,"
-                        + " %d writes and %d checked answers.%n",
+                        + " %d writes and %d checked answers. %d results were rightly fresh beside late writes.%n",
                 failures.sum(),
                 ended.sum(),
                 (System.nanoTime() - startNanos) / 1_000_000_000,
@@ -53,7 +54,8 @@ public final class Sweep {
                 faults.sum(),
                 regions.sum(),
                 writes.sum(),
-                answers.sum());
+                answers.sum(),
+                passed.sum());
     }
 
     private static Simulation special(long seed, String name) {
@@ -74,6 +76,7 @@ public final class Sweep {
             millis.add(summary.simulatedMillis());
             writes.add(summary.writes());
             answers.add(summary.answers());
+            passed.add(summary.resultsPastLateWrites());
             regions.add(summary.regions());
             faults.add(summary.faults());
         } catch (AssertionError failure) {

@@ -40,6 +40,9 @@ final class Timeline {
     /** A mark's expiry and holder, and the report that was stored when it was last added or renewed. */
     record Tenure(long expiry, String holder, Write under) {}
 
+    /** A write that a snapshot lacks, and the first snapshot that could have held it. */
+    record Late(Write write, long earliest) {}
+
     /** Stands for the expiry that a renewal in doubt has given. */
     private static final long LINGERING = Long.MAX_VALUE - 1;
 
@@ -215,6 +218,33 @@ final class Timeline {
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
         return new DueWrites.Lack(reached, snapshot -> at(snapshot).stream().allMatch(isOlder));
+    }
+
+    /** A snapshot lacks a mark that has a key until that is settled, wherever its object goes meanwhile. */
+    DueWrites.Lack wholeLackOf(Write write, long earliest) {
+        String key = write.getMark().getKey();
+        if (key.isEmpty()) {
+            return lackOf(write, earliest);
+        }
+        long settled = events.stream()
+                .filter(event -> event.write.getMark().getKey().equals(key))
+                .mapToLong(Event::snapshot)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return new DueWrites.Lack(settled, snapshot -> true);
+    }
+
+    /** The state with one more write. A renewal counts as having come before the marks expired. */
+    State with(State state, Late late, long snapshot) {
+        if (late.write.getMark().getRenew()) {
+            List<State> before = at(late.earliest);
+            State renewed = before.size() == 1 && late.earliest <= snapshot
+                    ? mark(before.get(0), new Event(late.write, late.earliest, true))
+                    : null;
+            return renewed == null ? state : state.withMarks(renewed.at(snapshot).expiries);
+        }
+        boolean applies = late.write.hasMark() || newer(late.write, state.report.getEpoch(), state.report.getSeq());
+        return Objects.requireNonNullElse(step(state, new Event(late.write, snapshot, applies)), state);
     }
 
     private static boolean lacks(State without, State with, Write mark) {

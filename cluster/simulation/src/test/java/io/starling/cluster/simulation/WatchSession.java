@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Members;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.Watch;
@@ -14,6 +15,7 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
+import io.starling.cluster.simulation.Oracle.Shown;
 import io.starling.cluster.simulation.Violation.Promise;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,17 +59,20 @@ final class WatchSession implements QueryPort.Subscriber {
         void judge(String how) {
             if (answered && judgedSnapshot != snapshot) {
                 judgedSnapshot = snapshot;
-                long at = snapshot;
-                List<Member> result = whole;
-                boolean idsOnly = !watch.getMoves()
-                        && !watch.getQuery().hasNearest()
-                        && !watch.getQuery().hasIds();
+                Shown result = shown();
                 int count = wholeCount;
-                history.answered(
-                        oracle -> oracle.checkResult(how + name(), watch.getQuery(), at, result, count, idsOnly));
+                history.answered(oracle -> oracle.checkResult(
+                        how + name(), result.query(), result.snapshot(), result.members(), count, result.idsOnly()));
             }
         }
+
+        Shown shown() {
+            Query query = watch.getQuery();
+            return new Shown(query, snapshot, whole, !watch.getMoves() && !query.hasNearest() && !query.hasIds());
+        }
     }
+
+    private record Ping(long nanos, long acknowledged) {}
 
     final Gateway gateway;
     boolean slow;
@@ -80,7 +85,7 @@ final class WatchSession implements QueryPort.Subscriber {
     private final History history;
     private final ArrayDeque<Held> unreceipted = new ArrayDeque<>();
     private final Map<Integer, Held> byNumber = new TreeMap<>();
-    private final List<Long> pingNanos = new ArrayList<>();
+    private final List<Ping> pings = new ArrayList<>();
     private QueryPort.@Nullable Stream stream;
     private Progress progress = Progress.getDefaultInstance();
     private int progressCount;
@@ -112,8 +117,8 @@ final class WatchSession implements QueryPort.Subscriber {
     }
 
     void ping() {
-        pingNanos.add(world.nanos());
-        submit(() -> {}, WatchOp.newBuilder().setPing(pingNanos.size()));
+        pings.add(new Ping(world.nanos(), history.newestAcknowledged()));
+        submit(() -> {}, WatchOp.newBuilder().setPing(pings.size()));
     }
 
     private void submit(Runnable onArrival, WatchOp.Builder op) {
@@ -150,7 +155,7 @@ final class WatchSession implements QueryPort.Subscriber {
     }
 
     private boolean isSince(long pong, long nanos) {
-        return pong > 0 && pingNanos.get((int) pong - 1) >= nanos;
+        return pong > 0 && pings.get((int) pong - 1).nanos >= nanos;
     }
 
     /** How long ago a progress last called every query fresh. */
@@ -171,11 +176,16 @@ final class WatchSession implements QueryPort.Subscriber {
         }
         frame.getReceiptsList().forEach(this::onReceipt);
         frame.getResultsList().forEach(result -> onResult(result, frame.getSnapshot()));
-        if (frame.getResultsCount() > 0 && !frame.getStale()) {
-            calledFresh("a result", frame.getSnapshot());
-        }
         if (frame.hasProgress()) {
             onProgress(frame.getProgress());
+        }
+        if (frame.getResultsCount() > 0 && !frame.getStale()) {
+            List<Shown> results = frame.getResultsList().stream()
+                    .map(result -> byNumber.get(result.getNumber()))
+                    .filter(held -> !held.assembling && !held.dropped && !(frame.hasProgress() && held.stale))
+                    .map(Held::shown)
+                    .toList();
+            calledFresh("a result", frame.getSnapshot(), results);
         }
     }
 
@@ -222,6 +232,7 @@ final class WatchSession implements QueryPort.Subscriber {
         progress = next;
         boolean sampled = ++progressCount % PROGRESS_SAMPLE == 0;
         BitSet behind = BitSet.valueOf(next.getBehind().toByteArray());
+        List<Shown> fresh = new ArrayList<>();
         byNumber.forEach((number, held) -> {
             held.stale = next.getExceptList().contains(number) || (held.stale && behind.get(number));
             if (!held.answered || held.dropped || held.stale || behind.get(number)) {
@@ -234,21 +245,26 @@ final class WatchSession implements QueryPort.Subscriber {
                     held.judge("unchanged ");
                 }
             }
+            fresh.add(held.shown());
         });
         boolean someStale = byNumber.values().stream().anyMatch(held -> held.stale && !held.dropped);
         staleMarks += next.getStale() || next.getExceptCount() > 0 || someStale ? 1 : 0;
         if (!next.getStale()) {
-            calledFresh("a progress", snapshot);
+            calledFresh("a progress", snapshot, fresh);
             freshNanos = !someStale ? world.nanos() : freshNanos;
         }
         if (next.getPong() > 0) {
-            history.covers("a pong at " + gateway.machine.name(), snapshot, pingNanos.get((int) next.getPong() - 1));
+            Ping ping = pings.get((int) next.getPong() - 1);
+            String what = "a pong at " + gateway.machine.name();
+            history.requireAtLeast(what, snapshot, ping.acknowledged);
+            history.ponged(what, snapshot, ping.nanos, next.getStale() ? List.of() : fresh);
         }
     }
 
-    private void calledFresh(String what, long snapshot) {
+    private void calledFresh(String what, long snapshot, List<Shown> results) {
         gateway.served(what + " that is not stale", world.nanos());
-        history.calledFresh(what + " at " + gateway.machine.name(), gateway.machine.name(), snapshot, world.nanos());
+        history.calledFresh(
+                what + " at " + gateway.machine.name(), gateway.machine.name(), snapshot, world.nanos(), results);
     }
 
     @Override
@@ -275,6 +291,6 @@ final class WatchSession implements QueryPort.Subscriber {
                         progress.getStale(),
                         progress.getExceptList(),
                         progress.getPong(),
-                        pingNanos.size());
+                        pings.size());
     }
 }

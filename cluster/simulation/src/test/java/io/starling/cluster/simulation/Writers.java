@@ -40,6 +40,9 @@ final class Writers {
     /** Once one node has a level, every batch that still commits has it too within this time. */
     private static final long RISE_NANOS = World.millis(3000);
 
+    private static final int REQUESTS_PER_OBSTRUCTED = 5;
+    private static final long LONGEST_REST_NANOS = World.millis(2000);
+
     private static final int MAX_OPEN_MARKS = 4;
     private static final int MAX_OPEN_REPORTS = 3;
 
@@ -77,6 +80,7 @@ final class Writers {
         long absentAt;
 
         long bornNanos;
+        long restsUntilNanos;
         Consumer<History.Try> tries = ignored -> {};
 
         /** The older write that is sent once this one has its outcome. */
@@ -155,6 +159,9 @@ final class Writers {
     Earshot earshot;
 
     Habit habit = Habit.FAILS_OVER;
+
+    /** Until then, some requests wait behind their sender's other traffic, so that a healthy gateway refuses them. */
+    long obstructsUntilNanos;
 
     /**
      * While the recovery from its loss is timed, first tries still go to it, but no retry does, and nobody gives up. Either would
@@ -442,13 +449,19 @@ final class Writers {
             awaited.add(gateway);
             long sentNanos = world.nanos();
             countOnceHeard(gateway, sentNanos);
+            boolean isObstructed = sentNanos < obstructsUntilNanos && random.nextInt(REQUESTS_PER_OBSTRUCTED) == 0;
+            if (isObstructed) {
+                batch.forEach(errand -> errand.restsUntilNanos = sentNanos + random.nextLong(LONGEST_REST_NANOS));
+            }
             gateway.call(() -> {
                 newestBefore = history.newestSnapshot();
                 onArrival();
                 var request = WriteRequest.newBuilder().addAllWrites(writes()).build();
                 WritePort port = gateway.in(history.space).writes();
                 // A paused node reads it much later.
-                var arrival = new Arrival(port.nanos() - (world.nanos() - sentNanos), Arrival.Kind.LIVE);
+                var arrival = new Arrival(
+                        port.nanos() - (world.nanos() - sentNanos),
+                        isObstructed ? Arrival.Kind.OBSTRUCTED : Arrival.Kind.LIVE);
                 port.write(request, arrival, reply -> onReply(gateway, reply));
             });
             world.after(TIMEOUT_NANOS, () -> {
@@ -502,7 +515,11 @@ final class Writers {
                 close(errand);
             } else if (errand.open && !errand.queued) {
                 errand.queued = true;
-                (habit == Habit.NEVER_RETRIES ? shelved : queue).add(errand);
+                if (errand.restsUntilNanos > world.nanos()) {
+                    world.after(errand.restsUntilNanos - world.nanos(), () -> queue.add(errand));
+                } else {
+                    (habit == Habit.NEVER_RETRIES ? shelved : queue).add(errand);
+                }
             }
         }
 
@@ -634,6 +651,9 @@ final class Writers {
             }
             if (errand.snapshot == 0) {
                 onAcknowledged.accept(errand.bornNanos);
+            }
+            if (meaning == Outcome.APPLIED) {
+                history.acknowledged(snapshot);
             }
             errand.outcome = meaning;
             errand.snapshot = snapshot;
