@@ -2,6 +2,7 @@ package io.starling.client;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
+import io.starling.client.internal.writes.PagePool;
 import com.google.protobuf.ByteString;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
@@ -44,12 +45,8 @@ public final class WriteBuffer {
     /** Of a speed or a time to live, such that its millionths fit a cell. */
     private static final double MOST_UNITS = 1e9;
 
-    private static final int MOST_LENT_PAGES = 64;
-
+    private final PagePool pages = new PagePool();
     private WritePage page;
-
-    /** Earlier pages that submissions may still read, oldest first. */
-    private final ArrayDeque<WritePage> lent = new ArrayDeque<>(0);
 
     /** The page's. */
     private Sheet sheet;
@@ -74,7 +71,7 @@ public final class WriteBuffer {
     }
 
     WriteBuffer(int expectedWrites) {
-        page = new WritePage(expectedWrites);
+        page = pages.take(expectedWrites);
         sheet = page.sheet;
     }
 
@@ -83,13 +80,8 @@ public final class WriteBuffer {
     }
 
     public void clear() {
-        if (page.readers.get() > 0) {
-            lent.add(page);
-            page = lent.element().readers.get() == 0 ? lent.remove() : new WritePage(size() + size() / 8);
-            sheet = page.sheet;
-        }
-        if (lent.size() > MOST_LENT_PAGES) {
-            lent.remove();
+        if (page.isShared()) {
+            turnTo(pages.take(size() + size() / 8));
         }
         sheet.clear();
         shared = false;
@@ -271,11 +263,16 @@ public final class WriteBuffer {
     private void begin(long idHash) {
         complete();
         if (shared) {
-            page = page.copy();
-            sheet = page.sheet;
+            turnTo(page.copy());
             shared = false;
         }
         open = page.add(idHash);
+    }
+
+    private void turnTo(WritePage next) {
+        page.release();
+        page = next;
+        sheet = next.sheet;
     }
 
     private void complete() {

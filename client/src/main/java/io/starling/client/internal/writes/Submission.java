@@ -29,7 +29,7 @@ public final class Submission {
 
     /** It reads the page until {@link #release}. */
     public Submission(WritePage page, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
-        page.readers.incrementAndGet();
+        page.hold();
         this.page = page;
         size = page.sheet.rows();
         this.garbled = garbled;
@@ -53,7 +53,7 @@ public final class Submission {
 
     /** Every write has its outcome, and gRPC has copied whatever was sent. */
     public void release() {
-        page.readers.decrementAndGet();
+        page.release();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.starling.client.internal.writes;
 
+import org.jspecify.annotations.Nullable;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
@@ -28,14 +29,33 @@ public final class WritePage {
     /** Those of all its writes' fields. */
     private int values;
 
-    /** How many submissions still read it. It must not change meanwhile. */
-    public final AtomicInteger readers = new AtomicInteger();
+    /** Its buffer, and the submissions that still read it. */
+    private final AtomicInteger readers = new AtomicInteger(1);
 
-    public WritePage(int writes) {
+    private final @Nullable PagePool pool;
+
+    /** The caller is its one reader. After the last, it goes to the pool if it has one. */
+    public WritePage(int writes, @Nullable PagePool pool) {
+        this.pool = pool;
         starts = new int[writes + 1];
         idHashes = new long[writes + 1];
         sheet.add(writes);
         sheet.clear();
+    }
+
+    /** Whether it has a reader besides the caller, and so must not change. */
+    public boolean isShared() {
+        return readers.get() > 1;
+    }
+
+    void hold() {
+        readers.incrementAndGet();
+    }
+
+    public void release() {
+        if (readers.decrementAndGet() == 0 && pool != null) {
+            pool.give(this);
+        }
     }
 
     /** Adds an empty row, and returns its number. */
@@ -61,7 +81,7 @@ public final class WritePage {
     }
 
     public WritePage copy() {
-        var copy = new WritePage(sheet.rows());
+        var copy = new WritePage(sheet.rows(), null);
         copy.sheet.addAll(sheet);
         copy.values = values;
         System.arraycopy(starts, 0, copy.starts, 0, sheet.rows() + 1);
