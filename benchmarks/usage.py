@@ -4,6 +4,7 @@ import os
 import pathlib
 import re
 import urllib.request
+from collections.abc import Iterator
 
 HAS_SCHEDSTAT = os.path.exists("/proc/self/schedstat")
 
@@ -16,18 +17,32 @@ def nodes_in(folder: pathlib.Path) -> list[int]:
     return [int(pid.read_text()) for pid in sorted(folder.glob("node-*/pid"))]
 
 
-def of_threads(pids: list[int]) -> collections.Counter[tuple[str, str]]:
-    """Seconds of CPU, seconds of waiting for a core, and wake-ups, by the kind of thread and the measure."""
-    used: collections.Counter[tuple[str, str]] = collections.Counter()
-    for task in (task for pid in pids for task in pathlib.Path(f"/proc/{pid}/task").iterdir()):
+def threads_of(pids: list[int]) -> Iterator[tuple[pathlib.Path, str, float, float]]:
+    """Each thread's folder, its kind, and its seconds of user and system time."""
+    for task in (task for pid in pids for task in pathlib.Path(f"/proc/{pid}").glob("task/*")):
         try:
             name, rest = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
-            wakes = field(task / "status", "voluntary_ctxt_switches")
-            queued = int((task / "schedstat").read_text().split()[1]) / 1e9 if HAS_SCHEDSTAT else 0
         except OSError:
             continue  # The thread has ended.
         user, system = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in rest.split()[11:13])
-        for kind in ("all", re.sub(r"[-#\d ]+", "", name)[:12]):
+        yield task, re.sub(r"[-#\d ]+", "", name)[:12], user, system
+
+
+def by_thread(pids: list[int]) -> collections.Counter[tuple[str, str]]:
+    """Seconds of CPU, by the thread's kind and its id."""
+    return collections.Counter({(kind, task.name): user + system for task, kind, user, system in threads_of(pids)})
+
+
+def of_threads(pids: list[int]) -> collections.Counter[tuple[str, str]]:
+    """Seconds of CPU, seconds of waiting for a core, and wake-ups, by the kind of thread and the measure."""
+    used: collections.Counter[tuple[str, str]] = collections.Counter()
+    for task, own, user, system in threads_of(pids):
+        try:
+            wakes = field(task / "status", "voluntary_ctxt_switches")
+            queued = int((task / "schedstat").read_text().split()[1]) / 1e9 if HAS_SCHEDSTAT else 0
+        except OSError:
+            continue
+        for kind in ("all", own):
             used.update({(kind, "user"): user, (kind, "system"): system, (kind, "wakes"): wakes,
                          (kind, "queued"): queued})
     return used

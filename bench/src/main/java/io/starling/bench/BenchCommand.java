@@ -7,7 +7,6 @@ import io.starling.bench.measure.Figures;
 import io.starling.bench.oracle.BackgroundCheck;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Oracle;
-import io.starling.bench.plan.Askers;
 import io.starling.bench.plan.Plan;
 import io.starling.bench.plan.Scenario;
 import io.starling.bench.record.Measurements;
@@ -34,11 +33,8 @@ public final class BenchCommand implements Callable<Integer> {
     /** A second's line waits this long for its operations to end. */
     private static final int TRACE_LAG_SECONDS = 1;
 
-    /** About what the heap holds after a minute of the full load, mostly in results. */
-    private static final long FULL_HEAP_BYTES = 6_400_000_000L;
-
-    /** An area over a share of the map has its members in one array, which is copied as it grows. */
-    private static final double HEAP_FACTOR_WITH_DISTRICTS = 1.9;
+    /** Twice what the heap holds after a minute of the full load, since large areas and late results leave more. */
+    private static final long FULL_HEAP_BYTES = 12_800_000_000L;
 
     private static final double MOST_TOUCHED_SHARE = 0.8;
 
@@ -171,13 +167,11 @@ public final class BenchCommand implements Callable<Integer> {
         if (city.plan().scenario() == Scenario.MIXED) {
             city.traits().describe().forEach(line -> System.err.println("  " + line));
         }
-        boolean districts = city.traits().standing.stream().anyMatch(kind -> kind.place() == Askers.Place.MAP);
-        double size = city.plan().scale() * city.plan().density() / part.count();
-        touchHeap(FULL_HEAP_BYTES * size * (districts ? HEAP_FACTOR_WITH_DISTRICTS : 1));
+        touchHeap(FULL_HEAP_BYTES * city.plan().scale() * city.plan().density() / part.count());
         return new Load(city, part, options, evidence).askingInBatches(batch);
     }
 
-    /** Memory that is first touched in a collector's pause doubles that pause, and the pause is in the measured waits. */
+    /** Memory that is first touched in a collector's pause makes it up to ten times as long, and it is in the measured waits. */
     private static void touchHeap(double bytes) {
         long blocks =
                 (long) Math.min(bytes, MOST_TOUCHED_SHARE * Runtime.getRuntime().maxMemory()) / TOUCH_BLOCK_BYTES;

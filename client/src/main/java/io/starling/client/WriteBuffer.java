@@ -2,7 +2,6 @@ package io.starling.client;
 
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-import io.starling.client.internal.writes.PagePool;
 import com.google.protobuf.ByteString;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
@@ -13,6 +12,7 @@ import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.writes.Holders;
+import io.starling.client.internal.writes.PagePool;
 import io.starling.client.internal.writes.ReportFields;
 import io.starling.client.internal.writes.Submission;
 import io.starling.client.internal.writes.WritePage;
@@ -20,7 +20,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -14,7 +14,7 @@ final class Costs {
     private final Stage stage;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-    private final BusiestThread busiest = new BusiestThread();
+    private final Hindrances hindrances = new Hindrances();
     private final Map<String, NodeStatus> nodes = new HashMap<>();
     private long processNanos = system.getProcessCpuTime();
     private long libraryNanos;
@@ -33,7 +33,7 @@ final class Costs {
         long library = stage.library().totalNanos();
         span.count(Count.CLIENT_CPU_MICROS, (process - processNanos) / 1000);
         span.count(Count.LIBRARY_CPU_MICROS, (library - libraryNanos) / 1000);
-        span.count(Count.BUSIEST_CLIENT_THREAD_MICROS, busiest.takeNanos() / 1000);
+        hindrances.book(span);
         span.count(Count.CLIENT_MACHINE_BUSY_MICROS, (long) (1e6 * system.getCpuLoad()));
         processNanos = process;
         libraryNanos = library;

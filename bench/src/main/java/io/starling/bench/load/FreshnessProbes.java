@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FreshnessProbes {
     private static final int PER_SLICE = 5;
-    private static final int BUCKETS = 4096;
 
     private final Stage stage;
     private final Subscribers subscribers;
@@ -26,9 +24,6 @@ final class FreshnessProbes {
 
     /** For each of the subscribers' places, the newest probe. It leads to the earlier ones. */
     private final AtomicReferenceArray<@Nullable Probe> newest;
-
-    /** The unfinished probes by the low bits of their places. It stays cached, and spares most results a miss. */
-    private final AtomicIntegerArray unfinished = new AtomicIntegerArray(BUCKETS);
 
     FreshnessProbes(Stage stage, Subscribers subscribers, int places, ProbeLanes lanes) {
         this.stage = stage;
@@ -46,8 +41,8 @@ final class FreshnessProbes {
             Subscriber subscriber = subscribers.any();
             if (subscriber != null) {
                 Probe probe = new Probe(random.nextInt(writes), due, subscriber);
-                unfinished.incrementAndGet(subscriber.place % BUCKETS);
                 probe.earlier = unfinishedFrom(newest.getAndSet(subscriber.place, probe));
+                subscriber.onProbed();
                 probes.add(probe);
                 lanes.add(probe, subscriber.lane());
             }
@@ -55,14 +50,14 @@ final class FreshnessProbes {
         return probes;
     }
 
-    /** A result may be ahead of its stream's progress. */
-    void onResult(int place, long snapshot) {
-        if (unfinished.get(place % BUCKETS) == 0) {
-            return;
-        }
+    /** A result may be ahead of its stream's progress. Returns the least snapshot that matters to the place's probes. */
+    long onResult(int place, long snapshot) {
+        long awaited = Long.MAX_VALUE;
         for (Probe probe = newest.get(place); probe != null; probe = probe.earlier) {
             probe.onHeld(snapshot);
+            awaited = Math.min(awaited, probe.awaited());
         }
+        return awaited;
     }
 
     private static @Nullable Probe unfinishedFrom(@Nullable Probe first) {
@@ -86,7 +81,7 @@ final class FreshnessProbes {
         private final List<Wait> waits;
 
         /** Pairs of a snapshot and the nanoseconds after which it was held. A result may come before the ack. */
-        private final LongArrayList held = new LongArrayList(16);
+        private final LongArrayList held = new LongArrayList(0);
 
         private volatile long fate = UNSETTLED;
         private volatile boolean finished;
@@ -122,6 +117,12 @@ final class FreshnessProbes {
             return finished;
         }
 
+        /** Until the write is settled, any snapshot may turn out to have it. */
+        private long awaited() {
+            long applied = fate;
+            return finished ? Long.MAX_VALUE : applied == UNSETTLED ? 0 : applied;
+        }
+
         private synchronized void withdraw() {
             if (!finished) {
                 waits.forEach(wait -> stage.timeline().begin(wait, due, -1));
@@ -135,7 +136,7 @@ final class FreshnessProbes {
             }
             long applied = fate;
             long nanos = stage.clock().nanosSince(due);
-            if (held.isEmpty() || snapshot > held.getLong(held.size() - 2)) {
+            if (snapshot >= awaited() && (held.isEmpty() || snapshot > held.getLong(held.size() - 2))) {
                 held.add(snapshot);
                 held.add(nanos);
             }
@@ -155,7 +156,6 @@ final class FreshnessProbes {
 
         private void finish() {
             finished = true;
-            unfinished.decrementAndGet(place % BUCKETS);
             newest.compareAndSet(place, this, unfinishedFrom(earlier));
         }
     }

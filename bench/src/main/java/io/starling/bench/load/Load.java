@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays one part of a city's load against a cluster, once: it warms up, measures, and counts the fleet. */
 public final class Load implements AutoCloseable {
-    private static final int REPORTS_PER_THREAD = 1_100_000;
+    private static final int REPORTS_PER_CLIENT = 1_100_000;
+
+    /** One would do for plain reports, but not for long ids and many tags, nor for the backlog after a pause. */
+    private static final int REPORTERS_PER_CLIENT = 3;
+
+    private static final int SEATS_PER_USHER = 110_000;
     private static final int QUERIES_PER_THREAD = 110_000;
     private static final int MOST_BYTES_PER_REPORT = 330;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
@@ -43,7 +48,7 @@ public final class Load implements AutoCloseable {
     private final StarlingClient client;
     private final @Nullable FenceKeeper fences;
 
-    /** A client has one thread for writes, so each thread that reports has a client of its own. */
+    /** A client has one thread for writes, so a large fleet reports through several. */
     private final List<StarlingClient> writers;
 
     /** For marks and repeated reports, which would otherwise hold up new reports of their objects in the library. */
@@ -69,7 +74,7 @@ public final class Load implements AutoCloseable {
         boolean writesAside = city.traits().repeatedShare > 0 || city.traits().marksPerSecond > 0;
         sideWriter = writesAside ? StarlingClient.connect(options) : client;
         writers = Stream.generate(() -> StarlingClient.connect(options))
-                .limit(1 + (int) (peakRate / REPORTS_PER_THREAD))
+                .limit(1 + (int) (peakRate / REPORTS_PER_CLIENT))
                 .toList();
     }
 
@@ -133,9 +138,10 @@ public final class Load implements AutoCloseable {
                 new Reporters(stage, outcomes, subscribers.probes, fences == null ? acks -> {} : fences.oracle::put);
         OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond(), batch);
         Inspector inspector = new Inspector(stage, subscribers, 0.75 * checksPerSecond());
-        for (int i = 0; i < writers.size(); i++) {
+        int reporterCount = REPORTERS_PER_CLIENT * writers.size();
+        for (int i = 0; i < reporterCount; i++) {
             int lane = i;
-            start("reports-" + i, () -> reporters.run(writers.get(lane), lane, writers.size()));
+            start("reports-" + i, () -> reporters.run(writers.get(lane % writers.size()), lane, reporterCount));
         }
         if (city.traits().repeatedShare > 0) {
             start("repeats", () -> reporters.repeat(sideWriter));
@@ -147,7 +153,10 @@ public final class Load implements AutoCloseable {
         if (fences != null) {
             fences.start(stage);
         }
-        start("watches", subscribers::run);
+        int ushers = 1 + subscribers.places() / SEATS_PER_USHER;
+        for (int i = 0; i < ushers; i++) {
+            start("watches-" + i, new Usher(stage, subscribers, i, ushers)::run);
+        }
         start("one-shots", oneShots::run);
         start("inspector", inspector::run);
         start("bookkeeper", () -> keepBooks(time, subscribers));

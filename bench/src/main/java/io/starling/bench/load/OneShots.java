@@ -63,6 +63,7 @@ final class OneShots {
                         : Stream.of(Wait.ONE_SHOT))
                 .toList();
         waits.forEach(wait -> stage.timeline().begin(wait, due, 1));
+        stage.timeline().record(Wait.ASKER_LAG, due, stage.clock().nanosSince(due), numbers.size());
         long ackedBefore = stage.promises().newestAcked();
         unanswered.incrementAndGet();
         Runnable call = () -> {

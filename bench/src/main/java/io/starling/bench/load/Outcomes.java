@@ -64,8 +64,7 @@ final class Outcomes {
             Supplier<WriteBuffer> writes,
             Consumer<WriteResults> whenSettled) {
         stage.timeline().begin(Wait.ACK, due, size);
-        stage.timeline().begin(Wait.GENERATOR_LAG, due, size);
-        stage.timeline().end(Wait.GENERATOR_LAG, due, stage.clock().nanosSince(due), size);
+        stage.timeline().record(Wait.GENERATOR_LAG, due, stage.clock().nanosSince(due), size);
         unanswered.addAndGet(size);
         Consumer<WriteResults> callback = results -> {
             long waitedNanos = stage.clock().nanosSince(due);

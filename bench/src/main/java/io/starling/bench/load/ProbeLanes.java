@@ -58,10 +58,6 @@ final class ProbeLanes {
         private final List<Pending> probes = new ArrayList<>();
         private final List<Runnable> deferred = new ArrayList<>();
 
-        /** Set with the first result, so that a listener reaches it without a look at its subscriber. */
-        @Nullable
-        FreshnessProbes probed;
-
         // What results have brought since the last progress.
         int changes;
         int memberGrowth;

@@ -10,6 +10,7 @@ import io.starling.client.StarlingException;
 import io.starling.client.WatchListener;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /** The holder of one standing query, from its start through its moves to its end. */
@@ -28,6 +29,8 @@ final class Subscriber {
     private static final int LARGE_ANSWER = 10_000;
 
     private static final double FRESH = -1;
+    private static final AtomicLongFieldUpdater<Listener> AWAITED =
+            AtomicLongFieldUpdater.newUpdater(Listener.class, "awaited");
 
     final int place;
     final int occupant;
@@ -51,7 +54,7 @@ final class Subscriber {
         this.stage = stage;
         this.place = place;
         this.occupant = occupant;
-        listener = new Listener(place);
+        listener = new Listener();
         name = "q" + all.seatOf(place) + "-" + occupant;
         setAsked(ask(1, question, due));
     }
@@ -83,6 +86,11 @@ final class Subscriber {
         if (listener.lane == null) {
             onStale(true);
         }
+    }
+
+    /** Its place has a new probe. */
+    void onProbed() {
+        listener.awaited = 0;
     }
 
     StandingQuery query() {
@@ -128,8 +136,6 @@ final class Subscriber {
 
     /** Holds only what each result touches, since its time counts as the library's. */
     private final class Listener implements WatchListener {
-        private final int seat;
-
         /** Another thread reads it only to label a sample. */
         long resultSnapshot;
 
@@ -138,9 +144,8 @@ final class Subscriber {
 
         volatile ProbeLanes.@Nullable Lane lane;
 
-        Listener(int seat) {
-            this.seat = seat;
-        }
+        /** No probe cares for a result before this snapshot. So a late one costs the client's thread no more. */
+        volatile long awaited;
 
         @Override
         public void onResult(StandingQuery standing, Changes changes) {
@@ -152,11 +157,14 @@ final class Subscriber {
             ProbeLanes.Lane own = lane;
             if (own == null) {
                 own = all.lanes.ofThisThread();
-                own.probed = all.probes;
                 lane = own;
                 Subscriber.this.onStale(false); // From here on the library announces each change, starting from fresh.
             }
-            Objects.requireNonNull(own.probed).onResult(seat, snapshot);
+            if (snapshot >= awaited) {
+                awaited = Long.MAX_VALUE;
+                // A probe that is drawn meanwhile sets it to 0.
+                AWAITED.compareAndSet(this, Long.MAX_VALUE, all.probes.onResult(place, snapshot));
+            }
             int members = changes.size();
             own.changes += changes.count();
             own.memberGrowth += members - size;

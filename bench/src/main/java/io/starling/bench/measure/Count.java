@@ -34,7 +34,11 @@ public enum Count {
     /** The CPU time of the busiest thread of the bench or its client library. */
     BUSIEST_CLIENT_THREAD_MICROS(true),
     /** How much of the second the cores of the bench's machine were busy, on average. */
-    CLIENT_MACHINE_BUSY_MICROS(true);
+    CLIENT_MACHINE_BUSY_MICROS(true),
+    /** How long the bench's collector stopped all its threads. */
+    CLIENT_PAUSED_MICROS(true),
+    /** The time that the host withheld from the cores of the bench's machine, summed over them. */
+    CLIENT_STEAL_MICROS(true);
 
     private final boolean peak;
 

@@ -207,6 +207,7 @@ public final class Figures {
                 .put("clientLibraryCores", cores(Count.LIBRARY_CPU_MICROS));
         put(json, "generatorLagP99Ms", all.percentileMs(Wait.GENERATOR_LAG, 99));
         put(json, "longestGeneratorLagMs", all.percentileMs(Wait.GENERATOR_LAG, 100));
+        put(json, "longestAskerLagMs", all.percentileMs(Wait.ASKER_LAG, 100));
         ClientLimits.put(json, timeline, from, to);
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Histogram;
 
@@ -25,6 +26,7 @@ public final class Span {
     private final long[] tenths = new long[2 * TENTHS * LIMITS.length];
 
     private final Map<Wait, Histogram> ended = new EnumMap<>(Wait.class);
+    private final Map<String, Long> busiestThreads = new TreeMap<>();
 
     @SuppressWarnings("EnumOrdinal")
     private static int at(Enum<?> measure) {
@@ -45,6 +47,17 @@ public final class Span {
 
     public long get(Count count) {
         return counts.get(at(count));
+    }
+
+    /** Takes the CPU time of one thread of the bench or its client library. */
+    public synchronized void countThread(String kind, long micros) {
+        busiestThreads.merge(kind, micros, Math::max);
+        count(Count.BUSIEST_CLIENT_THREAD_MICROS, micros);
+    }
+
+    /** For each kind of thread, the most CPU time that one took in a second. */
+    synchronized Map<String, Long> busiestThreads() {
+        return new TreeMap<>(busiestThreads);
     }
 
     /** Returns how fast one of the servers' counters grew, per second. */
@@ -110,6 +123,7 @@ public final class Span {
             total.begun[at(wait)] += begun(wait);
         }
         Arrays.setAll(total.tenths, i -> total.tenths[i] + tenths[i]);
+        busiestThreads.forEach(total::countThread);
         ended.forEach((wait, histogram) -> total.histogram(wait).add(histogram));
     }
 
@@ -125,7 +139,7 @@ public final class Span {
             tally.addBegun(begun(wait)).addEnded(ByteString.copyFrom(bytes.array(), 0, length));
         }
         Arrays.stream(tenths).forEach(tally::addTenths);
-        return tally.build();
+        return tally.putAllBusiestThreads(busiestThreads).build();
     }
 
     static Span decode(Tally tally) {
@@ -141,6 +155,7 @@ public final class Span {
             }
         }
         Arrays.setAll(span.tenths, tally::getTenths);
+        span.busiestThreads.putAll(tally.getBusiestThreadsMap());
         return span;
     }
 

@@ -10,6 +10,9 @@ public final class Summary {
     /** A JSON pointer in braces. */
     private static final Pattern FIGURE = Pattern.compile("\\{(/[^}]+)}");
 
+    /** Of a core, for a kind of thread. */
+    private static final double WORTH_NAMING = 0.01;
+
     private static final String EVERY_RUN = """
             Load          {/updatesPerSecond} updates/s, {/standingQueries} standing queries, {/resultsPerSecond} results/s
             Results       {/load/members} members, {/load/changesPerSecond} changes/s
@@ -30,6 +33,8 @@ public final class Summary {
             behind by {/generatorLagP99Ms} ms (p99), at most {/longestGeneratorLagMs}
             Client limit  {/clientWasLimit}: the generator was late for {/clientLimitSeconds/generatorLate} s, \
             a thread full for {/clientLimitSeconds/threadFull} s, the machine for {/clientLimitSeconds/machineFull} s
+            Busiest       {/clientThreads}
+            Held up       by the bench's collector {/clientPaused}; cores withheld by the host {/stealCores}
             Waits         missed: {/missedWaits}; met from {/waitsMetFromMs} ms, fresh from {/freshFromMs} ms
             """;
     private static final String STADIUM = """
@@ -67,6 +72,16 @@ public final class Summary {
             return figure.isEmpty()
                     ? "none"
                     : figure.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+        }
+        if (figure.has("worst")) {
+            return figure.get("mean") + " (" + figure.get("worst") + " in the worst second)";
+        }
+        if (figure.isObject()) {
+            return figure.propertyStream()
+                    .filter(kind -> kind.getValue().get("worst").asDouble() >= WORTH_NAMING)
+                    .map(kind -> kind.getKey() + " " + kind.getValue().get("mean") + "/"
+                            + kind.getValue().get("worst"))
+                    .collect(Collectors.joining(", ", "", " of a core (mean/worst second)"));
         }
         if (figure.isIntegralNumber()) {
             return "%,d".formatted(figure.asLong());

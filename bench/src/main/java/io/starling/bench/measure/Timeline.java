@@ -29,6 +29,12 @@ public final class Timeline {
         at(due).end(tenthOf(due), wait, waitedNanos, operations);
     }
 
+    /** For waits that cannot fail, and are booked only when they end. */
+    public void record(Wait wait, double due, long waitedNanos, int operations) {
+        begin(wait, due, operations);
+        end(wait, due, waitedNanos, operations);
+    }
+
     /** Books a short stretch of time, in which so many queries stood and so many of them were stale. */
     public void countStale(double since, long micros, long queries, long stale) {
         at(since).countStale(tenthOf(since), queries * micros, stale * micros);

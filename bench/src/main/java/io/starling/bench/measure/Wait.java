@@ -15,5 +15,7 @@ public enum Wait {
     /** Until a batch was handed to the client library. */
     GENERATOR_LAG,
     /** From a report until its event was read. */
-    EVENT
+    EVENT,
+    /** Until a query's start, move or end, or a one-shot query, was handed to the client library. */
+    ASKER_LAG
 }

@@ -90,6 +90,31 @@ class FiguresTest {
                 .contains("true: the generator was late for 1 s, a thread full for 2 s, the machine for 0 s");
     }
 
+    @Test
+    void queriesThatAreAskedLateCountAsTheClientsLimit() {
+        Timeline timeline = steady(10);
+        timeline.record(Wait.GENERATOR_LAG, 40, 1_000_000, 2_000_000);
+        timeline.record(Wait.ASKER_LAG, 40, 80_000_000, 100);
+        assertThat(figures(timeline).at("/clientLimitSeconds/generatorLate").asInt())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void namesTheBusiestThreadOfEachKindInAnyPart() {
+        Timeline one = steady(10);
+        Timeline other = steady(10);
+        one.at(19).countThread("reports", 990_000);
+        one.at(30).countThread("reports", 600_000);
+        one.at(30).countThread("reports", 100_000);
+        other.at(30).countThread("reports", 300_000);
+        other.at(31).countThread("reports", 600_000);
+        other.at(31).countThread("idler", 10);
+        other.at(31).count(Count.CLIENT_STEAL_MICROS, 6_000_000);
+        assertThat(Summary.of(figures(one, other)))
+                .contains("Busiest       reports 0.02/0.6 of a core")
+                .contains("withheld by the host 0.1 (6.0 in the worst second)");
+    }
+
     private static Timeline steady(int millis) {
         Timeline timeline = new Timeline();
         for (int second = 0; second < CITY.plan().endSecond(); second++) {

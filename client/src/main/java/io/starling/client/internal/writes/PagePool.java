@@ -1,7 +1,7 @@
 package io.starling.client.internal.writes;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of one buffer that nobody reads any more. Late outcomes keep more pages in use. If those were made anew,

@@ -1,11 +1,11 @@
 package io.starling.client.internal.writes;
 
-import org.jspecify.annotations.Nullable;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The memory of a {@code WriteBuffer}, which it lends to its submissions in place of a copy. */
 public final class WritePage {
