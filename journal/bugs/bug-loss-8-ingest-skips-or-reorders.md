@@ -78,3 +78,5 @@ The independent test of connectors, run by a model, lost half of all visits behi
 **Tests.** `SettlingTest`, `SortedWritesTest`, `ReaderTest.aRecordThatCameAfterAGrowthIsNotGivenOutThoughOnlyItsLeaderKnowsYet` and `IngestTopicsIT`. `TimeOrderTest` went with its classes.
 
 The independent test of that rule, run by a model, lost events behind a producer that was silent at a group's first start, and behind a leader that had not heard of a growth. [740](../740-ingest-asks-all-brokers-and-checks-all-keys.md) has the causes, the fixes and their tests.
+
+A process without the word could still apply a later record before anyone had fetched an earlier one that was out of place. [820](../820-ingest-reads-all-keys-until-the-word.md) ends that.

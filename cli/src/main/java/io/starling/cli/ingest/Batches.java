@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import java.util.function.Function;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,6 +35,9 @@ class Batches {
     /** It is hidden from a consumer if it was aborted or is a marker, which ends a transaction. */
     record Batch(long first, long last, boolean hidden, boolean marker) {}
 
+    /** @param epoch the leader's epoch of the batch before it */
+    record Start(long offset, Optional<Integer> epoch) {}
+
     private final BrokerLinks links;
     private final Leaders leaders;
     private final IsolationLevel isolation;
@@ -56,7 +60,7 @@ class Batches {
             links.askAll(
                     leaders.byLeader(offsets::containsKey),
                     any -> true,
-                    terms -> toFetch(terms, offsets),
+                    terms -> toFetch(terms, isolation, each -> new Start(offsets.getOrDefault(each, 0L), Optional.empty())),
                     (terms, answer) -> {
                         take(terms, answer, found);
                         throttled.compareAndSet(false, answer.throttleTimeMs() > 0);
@@ -68,12 +72,16 @@ class Batches {
         return Map.copyOf(found);
     }
 
-    private FetchRequest.Builder toFetch(Map<TopicPartition, Term> terms, Map<TopicPartition, Long> offsets) {
+    static FetchRequest.Builder toFetch(
+            Map<TopicPartition, Term> terms, IsolationLevel isolation, Function<TopicPartition, Start> starts) {
         Map<TopicPartition, FetchRequest.PartitionData> wanted = new HashMap<>();
-        terms.forEach((partition, term) -> wanted.put(
-                partition,
-                new FetchRequest.PartitionData(
-                        term.topicId(), offsets.getOrDefault(partition, 0L), -1, BYTES_A_PARTITION, Optional.empty())));
+        terms.forEach((partition, term) -> {
+            Start start = starts.apply(partition);
+            wanted.put(
+                    partition,
+                    new FetchRequest.PartitionData(
+                            term.topicId(), start.offset, -1, BYTES_A_PARTITION, Optional.empty(), start.epoch));
+        });
         // Versions after 12 name a topic only by its id, which old brokers do not give.
         boolean haveIds = wanted.values().stream().noneMatch(each -> each.topicId.equals(Uuid.ZERO_UUID));
         return FetchRequest.Builder.forConsumer(haveIds ? ApiKeys.FETCH.latestVersion(false) : 12, 0, 1, wanted)
@@ -83,17 +91,26 @@ class Batches {
 
     private static void take(
             Map<TopicPartition, Term> terms, AbstractResponse answer, Map<TopicPartition, List<Batch>> found) {
+        byPartition(terms, answer).forEach((partition, data) -> {
+            List<Batch> batches = toBatches(data);
+            if (!batches.isEmpty()) {
+                found.put(partition, batches);
+            }
+        });
+    }
+
+    static Map<TopicPartition, FetchResponseData.PartitionData> byPartition(
+            Map<TopicPartition, Term> terms, AbstractResponse answer) {
+        Map<TopicPartition, FetchResponseData.PartitionData> found = new HashMap<>();
         Map<Uuid, String> names = new HashMap<>();
         terms.forEach((partition, term) -> names.put(term.topicId(), partition.topic()));
         for (var topic : ((FetchResponse) answer).data().responses()) {
             String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
             for (var partition : topic.partitions()) {
-                List<Batch> batches = toBatches(partition);
-                if (!batches.isEmpty()) {
-                    found.put(new TopicPartition(name, partition.partitionIndex()), batches);
-                }
+                found.put(new TopicPartition(name, partition.partitionIndex()), partition);
             }
         }
+        return found;
     }
 
     /** The broker names where each aborted transaction begins. It ends at its producer's next marker. */

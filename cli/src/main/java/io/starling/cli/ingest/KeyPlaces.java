@@ -1,5 +1,7 @@
 package io.starling.cli.ingest;
 
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 import io.starling.model.BadInput;
 import java.util.EnumSet;
 import java.util.Set;
@@ -10,17 +12,22 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * before a group began, but a record that was sent for fewer partitions does. One thread uses it.
  */
 final class KeyPlaces {
-    private final int width;
+    private final Map<TopicPartition, Long> firstEnds;
     private final Set<Partitioner> fitting = EnumSet.allOf(Partitioner.class);
 
-    KeyPlaces(int width) {
-        this.width = width;
+    /** @param firstEnds for every partition of the topic, where the check at a process's start ends */
+    KeyPlaces(Map<TopicPartition, Long> firstEnds) {
+        this.firstEnds = firstEnds;
+    }
+
+    Map<TopicPartition, Long> firstEnds() {
+        return firstEnds;
     }
 
     /** Whether one of them explains this record and all that came here before it. */
     boolean explain(ConsumerRecord<byte[], byte[]> record) {
         byte[] key = record.key();
-        fitting.removeIf(each -> key != null && each.partitionOf(key, width) != record.partition() && isWrite(record));
+        fitting.removeIf(each -> key != null && each.partitionOf(key, firstEnds.size()) != record.partition() && isWrite(record));
         return !fitting.isEmpty();
     }
 

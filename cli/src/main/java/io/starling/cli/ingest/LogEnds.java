@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.HashMap;
 import java.util.Map;
@@ -41,6 +42,18 @@ final class LogEnds {
      * answer it too, which the epoch rules out.
      */
     private static ListOffsetsRequest.Builder toQuestion(Map<TopicPartition, Term> terms) {
+        return toEndsOf(
+                terms,
+                ListOffsetsRequest.Builder.forReplica(
+                        ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID));
+    }
+
+    /** Asks for the offsets after all that Kafka has confirmed to producers. A new leader that is unsure gives none. */
+    static ListOffsetsRequest.Builder toConfirmedEnds(Map<TopicPartition, Term> terms) {
+        return toEndsOf(terms, ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED));
+    }
+
+    private static ListOffsetsRequest.Builder toEndsOf(Map<TopicPartition, Term> terms, ListOffsetsRequest.Builder question) {
         Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
         terms.forEach((partition, term) -> wanted.put(
                 partition,
@@ -48,13 +61,12 @@ final class LogEnds {
                         .setPartitionIndex(partition.partition())
                         .setCurrentLeaderEpoch(term.epoch())
                         .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
-        return ListOffsetsRequest.Builder.forReplica(
-                        ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+        return question
                 .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted))
                 .setTimeoutMs(Topics.PATIENCE_MS);
     }
 
-    private static Map<TopicPartition, ListOffsetsResultInfo> toEnds(AbstractResponse answer) {
+    static Map<TopicPartition, ListOffsetsResultInfo> toEnds(AbstractResponse answer) {
         Map<TopicPartition, ListOffsetsResultInfo> ends = new HashMap<>();
         for (var topic : ((ListOffsetsResponse) answer).topics()) {
             for (var each : topic.partitions()) {

@@ -139,8 +139,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             layout = survey.layout();
             widths.check(layout);
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
-                growth.check(records.nextOffsets());
-                widths.checkKeys(records, layout);
+                growth.check(records.nextOffsets(), layout);
                 stopAtDeleted(records);
                 return giveOut(records);
             }

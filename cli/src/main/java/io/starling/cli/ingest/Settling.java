@@ -95,14 +95,14 @@ final class Settling {
         return earlier > 0 && earlier < width;
     }
 
-    /** The reader could not do so for a backlog, since it takes one partition's later records before another's earlier. */
+    /** The {@link KeyScout} goes on from where this ends. */
     private KeyPlaces checkKeys(Layout layout, String topic, int recent) throws IOException {
         Map<TopicPartition, Long> from = startsOf(layout, topic);
         Map<TopicPartition, Long> ends = topics.replicatedEnds(from.keySet());
         ends.forEach((partition, end) -> from.merge(partition, end - recent, Math::min));
         topics.offsets(from.keySet(), OffsetSpec.earliest())
                 .forEach((partition, oldest) -> from.merge(partition, oldest, Math::max));
-        var keys = new KeyPlaces(layout.width(topic));
+        var keys = new KeyPlaces(ends);
         stretches.visit(from, ends, IsolationLevel.READ_UNCOMMITTED, record -> {
             if (!keys.explain(record)) {
                 throw refusal(

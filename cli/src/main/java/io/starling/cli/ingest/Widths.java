@@ -1,12 +1,10 @@
 package io.starling.cli.ingest;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import io.starling.cli.ingest.Topics.Layout;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -50,16 +48,6 @@ record Widths(Map<String, Integer> byTopicId, Map<String, KeyPlaces> unvouched) 
         return LABEL
                 + Objects.requireNonNull(byTopicId.get(topicId))
                 + (unvouched.containsKey(topicId) ? UNVOUCHED : "");
-    }
-
-    /** @throws Outgrown if a record may have been sent for other partitions, as far as its key tells */
-    void checkKeys(ConsumerRecords<byte[], byte[]> records, Layout layout) {
-        layout.ids().forEach((topic, id) -> {
-            KeyPlaces keys = unvouched.get(id);
-            if (keys != null && !Iterables.all(records.records(topic), keys::explain)) {
-                throw new Outgrown(topic);
-            }
-        });
     }
 
     /** @throws Outgrown if it has a partition that is not settled */

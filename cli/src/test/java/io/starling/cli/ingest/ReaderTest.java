@@ -1,5 +1,8 @@
 package io.starling.cli.ingest;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.AfterEach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -27,7 +30,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reader and its survey, with brokers and a consumer that do what the test says. */
 @Timeout(60)
@@ -39,6 +41,7 @@ class ReaderTest {
     private Set<TopicPartition> existing = Set.of(KEPT, GIVEN_UP);
     private Set<TopicPartition> atTheLeader = existing;
     private final Widths widths = Widths.of(new Brokers().layout());
+    private final OneLeader leader = new OneLeader(existing);
     private int questions;
     private final Lag lag = new Lag();
     private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
@@ -58,6 +61,11 @@ class ReaderTest {
             lag,
             new StoredOffsets(new Brokers(), bookmarks, HERE),
             new HashMap<>());
+
+    @AfterEach
+    void closeLinks() {
+        leader.close();
+    }
 
     @Test
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
@@ -90,27 +98,39 @@ class ReaderTest {
 
     @Test
     void withoutTheWordARecordThatWasSentForFewerPartitionsIsNotGivenOut() throws Exception {
-        widths.unvouched().put("topic-id:1", new KeyPlaces(2));
         var consumer = new MockConsumer<byte[], byte[]>("none");
-        var reader = placed(consumer);
+        var reader = placedWithoutTheWord(consumer, 0);
         consumer.addRecord(removal(KEPT, 1));
 
         assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
         assertThat(consumer.committed(Set.of(KEPT)).get(KEPT).offset()).isZero();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a reader sees no key in the partitions that it has yet to fetch",
-            withExceptions = AssertionError.class)
-    void norIsALaterOneOfItsObjectThatIsFetchedFirst() throws Exception {
-        widths.unvouched().put("topic-id:1", new KeyPlaces(2));
+    /** The earlier one lies behind bad records, in a partition that the consumer has not fetched or does not own. */
+    @ParameterizedTest(name = "its first check ended at {0}")
+    @ValueSource(longs = {0, 9})
+    void norIsALaterOneOfItsObjectThatIsFetchedFirst(long checkedBeforeTheLogWasCutShort) throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
-        var reader = placed(consumer);
-        lag.onEnds(Map.of(KEPT, new ListOffsetsResultInfo(1, -1, Optional.empty())), 0, 0);
+        var reader = placedWithoutTheWord(consumer, checkedBeforeTheLogWasCutShort);
+        for (int bad = 0; bad < 3; bad++) {
+            leader.append(KEPT, new byte[1], new byte[1]);
+        }
+        removal(KEPT, 1);
         consumer.addRecord(removal(GIVEN_UP, 2));
 
-        assertThat(reader.poll(Duration.ZERO).records()).isEmpty();
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
+        assertThat(consumer.committed(Set.of(GIVEN_UP)).get(GIVEN_UP).offset()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withoutTheWordARecordInItsPlaceWaitsOnlyForKeysThatCannotBeRead(boolean anotherIsOffline) throws Exception {
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var reader = placedWithoutTheWord(consumer, 0);
+        leader.offline.addAll(anotherIsOffline ? Set.of(KEPT) : Set.of());
+        consumer.addRecord(removal(GIVEN_UP, 1));
+
+        assertThat(reader.poll(Duration.ZERO).records()).hasSize(anotherIsOffline ? 0 : 1);
     }
 
     @Test
@@ -166,9 +186,14 @@ class ReaderTest {
     }
 
     /** All usual partitioners put this key into the second of two partitions. */
-    private static ConsumerRecord<byte[], byte[]> removal(TopicPartition partition, int seq) {
+    private ConsumerRecord<byte[], byte[]> removal(TopicPartition partition, int seq) {
         String value = "{\"op\":\"remove\",\"id\":\"car-1\",\"seq\":" + seq + "}";
-        return new ConsumerRecord<>("fixes", partition.partition(), 0, "car-1".getBytes(UTF_8), value.getBytes(UTF_8));
+        return leader.append(partition, "car-1".getBytes(UTF_8), value.getBytes(UTF_8));
+    }
+
+    private Reader placedWithoutTheWord(MockConsumer<byte[], byte[]> consumer, long checked) throws IOException {
+        widths.unvouched().put("topic-id:1", new KeyPlaces(Map.of(KEPT, checked, GIVEN_UP, 0L)));
+        return placed(consumer);
     }
 
     private Reader placed(MockConsumer<byte[], byte[]> consumer) throws IOException {
@@ -191,7 +216,7 @@ class ReaderTest {
                 new GrowthCheck(widths, lag, asked -> {
                     questions++;
                     return List.of(new Layout(Map.of("fixes", "topic-id:1"), atTheLeader));
-                }));
+                }, new KeyScout(leader, leader.leaders, new Brokers(), widths)));
     }
 
     private final class Brokers extends Topics {
