@@ -1,5 +1,6 @@
 package io.starling.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.client.Queries;
@@ -10,6 +11,7 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +136,31 @@ class IngestTopicsIT extends WithKafka {
         starling.run(ingest + " --until-caught-up");
 
         assertThat(count()).isEqualTo(200);
+    }
+
+    /** The earlier record lies behind more than one poll holds. */
+    @Test
+    void withoutTheWordAProcessThatIsBehindLetsNoRecordOvertakeOneOutOfPlace() throws Exception {
+        String van = "van-0";
+        int home = Utils.toPositive(Utils.murmur2(van.getBytes(UTF_8))) % 2;
+        upWithTopic(2);
+        Process running = starling.start(ingest);
+        sendCars(home, 10);
+        until(running, () -> committed() == 10);
+        signal("STOP", running);
+        sendCars(1 - home, 10_000);
+        try (var producer = producer()) {
+            producer.send(new ProducerRecord<>("fixes", 1 - home, van, update(van, 1, "")))
+                    .get();
+            producer.send(new ProducerRecord<>("fixes", home, van, update(van, 2, "")))
+                    .get();
+        }
+        signal("CONT", running);
+
+        assertThat(running.waitFor()).isEqualTo(1);
+        int missing = 10_012 - count();
+        assertThat(starling.run(ingest + " --partitions fixes=2 --until-caught-up"))
+                .contains(missing + " applied");
     }
 
     @ParameterizedTest

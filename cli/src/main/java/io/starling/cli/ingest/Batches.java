@@ -1,6 +1,5 @@
 package io.starling.cli.ingest;
 
-import java.util.function.Function;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -60,7 +60,8 @@ class Batches {
             links.askAll(
                     leaders.byLeader(offsets::containsKey),
                     any -> true,
-                    terms -> toFetch(terms, isolation, each -> new Start(offsets.getOrDefault(each, 0L), Optional.empty())),
+                    terms -> toFetch(
+                            terms, isolation, each -> new Start(offsets.getOrDefault(each, 0L), Optional.empty())),
                     (terms, answer) -> {
                         take(terms, answer, found);
                         throttled.compareAndSet(false, answer.throttleTimeMs() > 0);

@@ -35,7 +35,7 @@ final class GrowthCheck {
     private final Map<TopicPartition, Long> cleared = new HashMap<>();
 
     GrowthCheck(Widths widths, Lag lag, Witnesses witnesses, Scout scout) {
- this.scout = scout;
+        this.scout = scout;
         this.widths = widths;
         this.lag = lag;
         this.witnesses = witnesses;

@@ -157,7 +157,11 @@ public final class Job {
                         new Holes(new Batches(links, leaders, kafka.isolationLevel())),
                         bookmarks,
                         widths,
-                        new GrowthCheck(widths, lag, new BrokerLayouts(links, leaders), new KeyScout(links, leaders, topics, widths)))) {
+                        new GrowthCheck(
+                                widths,
+                                lag,
+                                new BrokerLayouts(links, leaders),
+                                new KeyScout(links, leaders, topics, widths)))) {
             var ingest = new Ingest(reader, allowance, new BadRecords(producer, kafka.badTopic), client, tally);
             survey.start();
             reader.subscribe(kafka.topics, ingest.underWay());

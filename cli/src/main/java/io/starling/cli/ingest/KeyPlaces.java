@@ -1,11 +1,11 @@
 package io.starling.cli.ingest;
 
-import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
 import io.starling.model.BadInput;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Checks that one usual partitioner puts all of a topic's keys where they lie. Kafka does not tell whether a topic grew
@@ -27,7 +27,8 @@ final class KeyPlaces {
     /** Whether one of them explains this record and all that came here before it. */
     boolean explain(ConsumerRecord<byte[], byte[]> record) {
         byte[] key = record.key();
-        fitting.removeIf(each -> key != null && each.partitionOf(key, firstEnds.size()) != record.partition() && isWrite(record));
+        fitting.removeIf(each ->
+                key != null && each.partitionOf(key, firstEnds.size()) != record.partition() && isWrite(record));
         return !fitting.isEmpty();
     }
 

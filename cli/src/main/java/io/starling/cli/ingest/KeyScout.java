@@ -1,13 +1,9 @@
 package io.starling.cli.ingest;
 
-import com.google.common.collect.Sets;
-import java.util.Set;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.record.internal.Record;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,15 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /**
  * Reads the keys of all partitions of the topics that lack the operator's word, whichever process owns them. An earlier
@@ -45,7 +45,7 @@ final class KeyScout implements GrowthCheck.Scout {
     private final List<Fetched> unread = new ArrayList<>();
 
     KeyScout(BrokerLinks links, Leaders leaders, Topics topics, Widths widths) {
- this.topics = topics;
+        this.topics = topics;
         this.links = links;
         this.leaders = leaders;
         widths.unvouched()
@@ -113,7 +113,8 @@ final class KeyScout implements GrowthCheck.Scout {
         });
     }
 
-    private void takeRecords(Map<TopicPartition, Place> from, Map<TopicPartition, Term> terms, AbstractResponse answer) {
+    private void takeRecords(
+            Map<TopicPartition, Place> from, Map<TopicPartition, Term> terms, AbstractResponse answer) {
         unread.add(new Fetched(from, Batches.byPartition(terms, answer)));
     }
 
@@ -134,7 +135,8 @@ final class KeyScout implements GrowthCheck.Scout {
             return new Place(from.keys, data.divergingEpoch().endOffset(), Optional.empty());
         }
         if (data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code()) {
-            long oldest = topics.offsets(Set.of(partition), OffsetSpec.earliest()).getOrDefault(partition, 0L);
+            long oldest =
+                    topics.offsets(Set.of(partition), OffsetSpec.earliest()).getOrDefault(partition, 0L);
             return new Place(from.keys, oldest, Optional.empty());
         }
         Place place = from;

@@ -1,11 +1,11 @@
 package io.starling.cli.ingest;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -53,7 +53,8 @@ final class LogEnds {
         return toEndsOf(terms, ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED));
     }
 
-    private static ListOffsetsRequest.Builder toEndsOf(Map<TopicPartition, Term> terms, ListOffsetsRequest.Builder question) {
+    private static ListOffsetsRequest.Builder toEndsOf(
+            Map<TopicPartition, Term> terms, ListOffsetsRequest.Builder question) {
         Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
         terms.forEach((partition, term) -> wanted.put(
                 partition,
@@ -61,8 +62,7 @@ final class LogEnds {
                         .setPartitionIndex(partition.partition())
                         .setCurrentLeaderEpoch(term.epoch())
                         .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
-        return question
-                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted))
+        return question.setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted))
                 .setTimeoutMs(Topics.PATIENCE_MS);
     }
 

@@ -1,8 +1,5 @@
 package io.starling.cli.ingest;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -28,8 +25,11 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reader and its survey, with brokers and a consumer that do what the test says. */
 @Timeout(60)
@@ -213,10 +213,14 @@ class ReaderTest {
                 new Holes(null),
                 bookmarks,
                 widths,
-                new GrowthCheck(widths, lag, asked -> {
-                    questions++;
-                    return List.of(new Layout(Map.of("fixes", "topic-id:1"), atTheLeader));
-                }, new KeyScout(leader, leader.leaders, new Brokers(), widths)));
+                new GrowthCheck(
+                        widths,
+                        lag,
+                        asked -> {
+                            questions++;
+                            return List.of(new Layout(Map.of("fixes", "topic-id:1"), atTheLeader));
+                        },
+                        new KeyScout(leader, leader.leaders, new Brokers(), widths)));
     }
 
     private final class Brokers extends Topics {
