@@ -253,9 +253,14 @@ final class WatchSession implements QueryPort.Subscriber {
             calledFresh("a progress", snapshot, fresh);
             freshNanos = !someStale ? world.nanos() : freshNanos;
         }
-        if (next.getPong() > 0) {
-            Ping ping = pings.get((int) next.getPong() - 1);
-            String what = "a pong at " + gateway.machine.name();
+        String what = "a pong at " + gateway.machine.name();
+        if (eager && next.getPong() > 0) {
+            // It speaks for the subscriber's other streams too.
+            history.covers(what, snapshot, pings.get((int) next.getPong() - 1).nanos);
+        }
+        long ownPong = eager ? next.getLocalPong() : next.getPong();
+        if (ownPong > 0) {
+            Ping ping = pings.get((int) ownPong - 1);
             history.requireAtLeast(what, snapshot, ping.acknowledged);
             history.ponged(what, snapshot, ping.nanos, next.getStale() ? List.of() : fresh);
         }
