@@ -8,6 +8,7 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
 import io.starling.verify.check.Fleet.Detail;
+import io.starling.verify.check.Freshness.Claim;
 import io.starling.verify.history.Event;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 /** The second pass over a history: judges every answer. */
 final class Answers implements Consumer<Event>, Stream.Claims {
     /** Progress that counts as fresh until the next comes, or until its ping is too old. */
-    private record Fresh(Event event, long snapshot, long untilMicros, List<Shown> results) {}
+    private record Fresh(Event event, long snapshot, long pingMicros, List<Shown> results) {}
 
     private final Findings findings;
     private final Fleet fleet;
@@ -87,8 +88,7 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         }
         if (!progress.getStale() && pingMicros >= 0 && event.got() < pingMicros + Times.FRESH_MICROS) {
             List<Shown> results = included.stream().map(Stream.Standing::shown).toList();
-            freshByGateway.put(
-                    event.source(), new Fresh(event, progress.getSnapshot(), pingMicros + Times.FRESH_MICROS, results));
+            freshByGateway.put(event.source(), new Fresh(event, progress.getSnapshot(), pingMicros, results));
         }
         outages.onProgress(event, madeAfterMicros, !progress.getStale());
     }
@@ -99,12 +99,13 @@ final class Answers implements Consumer<Event>, Stream.Claims {
     }
 
     private void checkFresh(Fresh fresh, long replacedMicros) {
-        times.freshness.check(fresh.event, Math.min(fresh.untilMicros, replacedMicros), fresh.snapshot, fresh.results);
+        long untilMicros = Math.min(fresh.pingMicros + Times.FRESH_MICROS, replacedMicros);
+        times.freshness.check(new Claim(fresh.event, fresh.pingMicros, untilMicros), fresh.snapshot, fresh.results);
     }
 
     private void checkFresh(Event event, Answer answer) {
         var result = Shown.of(event.request(Query.parser()), answer, true);
-        times.freshness.check(event, event.sent(), answer.getSnapshot(), List.of(result));
+        times.freshness.check(new Claim(event, event.sent(), event.sent()), answer.getSnapshot(), List.of(result));
     }
 
     private void checkStanding(Event event, Stream.Standing standing, long snapshot, List<Member> news) {

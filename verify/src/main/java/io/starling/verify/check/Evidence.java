@@ -32,6 +32,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
 
     @Override
     public void accept(Event event) {
+        times.silences.accept(event);
         switch (event.kind()) {
             case START -> times.tries.startMillis = Long.parseLong(event.note());
             case WRITE -> onWrite(event);

@@ -16,18 +16,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Judges what was called fresh. Up to level 6 no such snapshot may lack a late write. From level 7 it may, if each result that was
  * called fresh would be the same with any of them.
  */
 final class Freshness {
+    /** Results counted as fresh until some time, in answer to a query, a look or a ping. */
+    record Claim(Event event, long askedMicros, long untilMicros) {
+        String lacks(long snapshot, Object writes) {
+            return "fresh until " + untilMicros / 1000 + " ms with snapshot " + snapshot + ", which lacks " + writes;
+        }
+    }
+
     private record Arrived(Operation write, long byMicros) {}
 
     private final Findings findings;
     private final Fleet fleet;
     private final Frontier shown;
     private final ClusterClock clock;
+    private final Silences silences;
 
     /** Acknowledged writes, by when a gateway is known to have had them. */
     private final Frontier arrived = new Frontier();
@@ -36,7 +45,8 @@ final class Freshness {
     private final DueWrites<Operation> dueAtSix = new DueWrites<>();
     private final DueWrites<Operation> dueAtSeven = new DueWrites<>();
 
-    Freshness(Findings findings, Fleet fleet, Frontier shown, ClusterClock clock) {
+    Freshness(Findings findings, Fleet fleet, Frontier shown, ClusterClock clock, Silences silences) {
+        this.silences = silences;
         this.findings = findings;
         this.fleet = fleet;
         this.shown = shown;
@@ -60,32 +70,30 @@ final class Freshness {
         }
     }
 
-    /** The results counted as fresh until that time. None is older than the snapshot. */
-    void check(Event event, long untilMicros, long snapshot, List<Shown> results) {
+    /** None of the results is older than the snapshot. */
+    void check(Claim claim, long snapshot, List<Shown> results) {
         findings.count("claims of freshness");
-        long fromMicros = Math.min(event.got(), untilMicros);
-        String claim = "fresh until " + untilMicros / 1000 + " ms with snapshot ";
-        if (clock.mayHaveSeven(event.got())) {
-            results.forEach(result -> check(event, claim, fromMicros, untilMicros, result));
+        if (clock.mayHaveSeven(claim.event.got())) {
+            results.forEach(result -> check(claim, result));
             return;
         }
-        Frontier.Witness write = arrived.before(untilMicros - DueWrites.FRESH_MICROS);
+        Frontier.Witness write = arrived.before(claim.untilMicros - DueWrites.FRESH_MICROS);
         if (snapshot < write.snapshot()) {
-            findings.add(Violation.LATE_UNMARKED, event, () -> claim + snapshot + ", which lacks " + write);
+            findings.add(Violation.LATE_UNMARKED, claim.event, () -> claim.lacks(snapshot, write));
         } else {
-            dueAtSix.lackedBy(snapshot, fromMicros, untilMicros).stream()
+            triedButLacked(dueAtSix, claim, snapshot)
                     .findFirst()
-                    .ifPresent(lacked -> findings.add(
-                            Violation.TRIED_UNMARKED, event, () -> claim + snapshot + ", which lacks " + lacked));
+                    .ifPresent(lacked ->
+                            findings.add(Violation.TRIED_UNMARKED, claim.event, () -> claim.lacks(snapshot, lacked)));
         }
     }
 
-    private void check(Event event, String claim, long fromMicros, long untilMicros, Shown result) {
-        List<Operation> late = arrivedButLacked(result.snapshot(), untilMicros - DueWrites.FRESH_MICROS);
+    private void check(Claim claim, Shown result) {
+        List<Operation> late = arrivedButLacked(result.snapshot(), claim.untilMicros - DueWrites.FRESH_MICROS);
         Optional<List<Operation>> change = changeOf(result, late);
         Violation kind = change.isPresent() ? Violation.LATE_UNMARKED : Violation.TRIED_UNMARKED;
         if (change.isEmpty()) {
-            dueAtSeven.lackedBy(result.snapshot(), fromMicros, untilMicros).stream()
+            triedButLacked(dueAtSeven, claim, result.snapshot())
                     .map(Spell::write)
                     .forEach(late::add);
             change = changeOf(result, late);
@@ -95,10 +103,31 @@ final class Freshness {
         }
         change.ifPresent(writes -> findings.add(
                 kind,
-                event,
-                () -> claim + result.snapshot() + ", which lacks " + writes + "\n    for      "
+                claim.event,
+                () -> claim.lacks(result.snapshot(), writes) + "\n    for      "
                         + TextFormat.printer().emittingSingleLine(true).printToString(result.query())
                         + "\n    from     " + lifeOf(writes.get(0)).at(result.snapshot()).state));
+    }
+
+    private Stream<Spell<Operation>> triedButLacked(DueWrites<Operation> due, Claim claim, long snapshot) {
+        return due.lackedBy(snapshot, Math.min(claim.event.got(), claim.untilMicros), claim.untilMicros).stream()
+                .filter(spell -> couldBeKnown(spell, claim));
+    }
+
+    /** The Java client's standing queries know of its writes at once. All others have 500 ms in which word can travel. */
+    private boolean couldBeKnown(Spell<Operation> spell, Claim claim) {
+        Event event = claim.event;
+        if (event.kind() == Event.Kind.SAMPLE || event.kind() == Event.Kind.GLANCE) {
+            return true;
+        }
+        long heardMicros = silences.heardUntil(event.source(), claim.askedMicros, claim.untilMicros);
+        long hadMicros = spell.write().first.source().equals(Event.CLIENT)
+                ? silences.toldMicros(spell.firstMicros(), heardMicros)
+                : heardMicros - spell.firstMicros();
+        if (hadMicros <= DueWrites.FRESH_MICROS) {
+            findings.count("late writes excused by a silence");
+        }
+        return hadMicros > DueWrites.FRESH_MICROS;
     }
 
     private List<Operation> arrivedButLacked(long snapshot, long byMicros) {

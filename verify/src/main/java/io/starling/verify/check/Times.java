@@ -19,12 +19,13 @@ final class Times {
 
     final ClaimedGaps gaps;
     final Tries tries;
+    final Silences silences = new Silences();
     final Freshness freshness;
 
     private final Findings findings;
 
     Times(Findings findings, Fleet fleet, List<Fault> faults) {
-        freshness = new Freshness(findings, fleet, shown, clock);
+        freshness = new Freshness(findings, fleet, shown, clock, silences);
         tries = new Tries(faults);
         gaps = new ClaimedGaps(findings, faults);
         this.findings = findings;

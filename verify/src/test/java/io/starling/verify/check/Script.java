@@ -175,6 +175,13 @@ final class Script {
                 Answer.newBuilder().setSnapshot(snapshot).setStale(stale).build());
     }
 
+    Script glance(Query.Builder query, long snapshot) {
+        return add(
+                Kind.GLANCE,
+                query.build(),
+                Answer.newBuilder().setSnapshot(snapshot).build());
+    }
+
     Script heard(Query.Builder query, long snapshot, Member... members) {
         query(query, snapshot, members);
         Event asked = events.remove(events.size() - 1);
@@ -254,6 +261,11 @@ final class Script {
     Script down(long from, long to) {
         return status(ClusterStatus.newBuilder()
                 .addDowntimes(Downtime.newBuilder().setFrom(from).setTo(to)));
+    }
+
+    Script stall(long millis) {
+        events.add(Event.noted(Kind.STALL, "", nowMicros, nowMicros + millis * 1000, ""));
+        return sleep(millis);
     }
 
     Script cutOff(long millis) {
