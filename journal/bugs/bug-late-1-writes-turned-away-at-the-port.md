@@ -35,9 +35,24 @@ A caller whose live writes are in the queue is not hung up on, since its space w
 With that, 450 queries and loads of any depth are served and fresh, and a write behind 500 or 900 queries made results stale after 0.42 s. 0.7.0 stayed fresh without it.
 `butAShortQueueOfQuickRequestsIsServedHoweverLongThatTakes` and `andSoIsALoadOfAnyLength` fail without it.
 
-**What is left.** No rule ends the rest. A node can see what is in a socket only by reading it, and a sender who has more then fills it again. So it must either make results stale or guess.
-Unread bytes still count for nothing behind a long body or a load, behind a flood of other calls on a gRPC connection that has brought no write, or for another space or token than that of the requests before them.
-To wait for the first two would make a file's load, or a client that opens many watches, a cause of staleness. To wait for the third would let one space make all others stale.
-`aWriteBehindSuchALoadCountsOnlyOnceItIsRead` and `andSoDoesOneBehindTheRequestsOfAnotherSpace` assert that.
+**Counting.** Two more cases closed by one rule: bytes that are not known to be part of a body count for every space in which their caller may write.
+A declared length tells where a long body ends without reading it, so only what has arrived beyond that opens a ticket (`UnreadRequestsTest`). And the unread requests of an operator, or of anybody on a node without tokens, now count for all spaces, for the second until the node hangs up
+(`butBytesBehindTheRequestsOfOneSpaceCountForAllInWhichTheirCallerMayWrite`).
+
+**What is left, and why.** Take two runs in which the node has read the same bytes, and as many wait in its socket. In one, those end with a live write. The node acts alike in both, so within 500 ms it must do one of these:
+
+1. Read on until it has seen them. A sender who has more fills the socket again, so the node must serve or store as fast as anybody sends. No memory or processor is enough for that.
+2. Hang up, in both runs.
+3. Make results stale, in both runs, in every space that any token on that connection might reach.
+4. Stay fresh, in both runs.
+
+| The write is behind | 2 would | 3 would |
+|---|---|---|
+| A pipelined load, or a long body that is chunked, under TLS or passed on, so that its end cannot be counted | End every load that the cluster slows down | Make every such load a cause of staleness, which `live=false` promises that it is not |
+| Requests or gRPC calls with a token that may not write there | End a reader's pipeline, which 0.7.0 served | Let any reader or stranger make everybody stale |
+| A backlog of live writes to another space | End what that space's limits only slow down | Let one space's limits make all others stale |
+
+So these stay at 4: the write counts from its first arrival, but only once it is read. `aWriteBehindSuchALoadCountsOnlyOnceItIsRead` asserts that.
+The argument assumes that the node cannot look into a socket without taking from it. `MSG_PEEK` can, but neither Java 17 nor Netty offers it, so it would take native code on each platform, and a second parser behind TLS. It would not end the second row, since looking costs as much as parsing. It was not tried.
 
 **Hang-ups.** An independent test, run by a model, found that a pipelined write was never read if its caller hung up within those 100 ms. A connection that closes during a request now hands on its unread bytes first, so such a write leaves a ticket for 10 s (`whileTheyWaitUnreadAndTheirCallerHangsUp`).

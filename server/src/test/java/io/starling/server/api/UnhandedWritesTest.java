@@ -16,6 +16,7 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort.Duty;
+import io.starling.cluster.port.Tickets;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -172,7 +173,7 @@ class UnhandedWritesTest {
             assertThat(ports.tickets)
                     .filteredOn(each -> !each.endsWith("opened") && !each.endsWith("closed"))
                     .isEqualTo(hasWrite ? List.of("default 1") : List.of());
-            assertThat(ports.tickets).last().isEqualTo("default closed");
+            assertThat(ports.tickets).endsWith("default closed", Tickets.EVERY_SPACE + " closed");
             assertThat(ports.writes).hasValue(0);
         }
     }
@@ -207,14 +208,13 @@ class UnhandedWritesTest {
     }
 
     @Test
-    void andSoDoesOneBehindTheRequestsOfAnotherSpace() throws Exception {
+    void butBytesBehindTheRequestsOfOneSpaceCountForAllInWhichTheirCallerMayWrite() throws Exception {
         ports.leader = held::add;
         try (var node = new Served(ports.ports());
                 Socket caller = node.connect()) {
             send(caller, STATUS.repeat(2_000) + Served.rawPost("/v1/write?space=paris", update(1)));
             assertThat(ports.nextOfTickets()).isEqualTo("default opened");
-            pass(900);
-            assertThat(ports.tickets).doesNotContain("paris opened");
+            assertThat(ports.nextOfTickets()).isEqualTo(Tickets.EVERY_SPACE + " opened");
             while (!ports.tickets.contains("paris opened")) {
                 pass(1000);
             }

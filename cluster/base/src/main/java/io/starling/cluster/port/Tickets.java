@@ -5,6 +5,9 @@ package io.starling.cluster.port;
  * every node with a public port, even one that is starting or stands by. Any thread may call it, and never waits.
  */
 public interface Tickets {
+    /** In place of a name, for bytes that may be writes to any space. */
+    String EVERY_SPACE = "*";
+
     /** For ports without a cluster behind them. */
     Tickets NONE = (space, triedNanos) -> new Ticket() {
         @Override
@@ -20,7 +23,7 @@ public interface Tickets {
     /**
      * While the ticket lasts, no result of the space is proved fresh beyond that time.
      *
-     * @param space a valid name, which the node need not know
+     * @param space a valid name, which the node need not know, or {@link #EVERY_SPACE}
      * @param triedNanos by {@link WritePort#nanos}, the earliest at which one of the writes may have been tried
      */
     Ticket open(String space, long triedNanos);

@@ -2,6 +2,7 @@ package io.starling.cluster.tickets;
 
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
+import io.starling.cluster.port.Tickets;
 import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -130,7 +131,7 @@ public final class TicketBook {
         dropLapsed(now);
         pages.forEach((space, page) -> {
             long ageNanos = Math.max(ageNanos(page.open, now), ageNanos(page.failed, now));
-            if (page.failed.isEmpty() && ageNanos < USUAL_NANOS) {
+            if ((page.failed.isEmpty() && ageNanos < USUAL_NANOS) || space.equals(Tickets.EVERY_SPACE)) {
                 word.setAgeNanos(Math.max(word.getAgeNanos(), ageNanos));
             } else {
                 word.addSpacesBuilder()

@@ -64,7 +64,14 @@ public final class LiveWriters {
         }
     }
 
-    /** The same for a gRPC call of {@code Write} with these headers. */
+    /** Whether its caller may write in the other spaces too. */
+    public boolean reachesAllSpaces(HttpRequest request, Channel connection) {
+        return authority
+                .callerOf(request.headers().get("authorization"), connection)
+                .has(Role.OPERATOR);
+    }
+
+    /** The space to which a gRPC call of {@code Write} with these headers brings live writes, if any. */
     public Optional<String> spaceOfCall(Function<String, @Nullable String> headers, Channel connection) {
         boolean live = Objects.requireNonNullElse(headers.apply(WriteHeaders.LIVE.name()), "true")
                 .equals("true");

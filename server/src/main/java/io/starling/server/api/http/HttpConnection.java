@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.starling.cluster.port.Tickets;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
@@ -65,6 +66,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     private boolean lookDue;
     private long aheadBytes;
     private long headBytes;
+
+    /** What has yet to come of the last request's body, if that is long and can be counted. */
+    private long declaredBytes;
+
     private boolean inputEnded;
     private boolean lingering;
     private boolean pipelines;
@@ -107,6 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             if ((exchange != null || skimming) && part instanceof HttpRequest later) {
                 onQueued(later);
             }
+            count(part);
             ahead.add(part);
             aheadBytes += RequestDecoder.bytesOf(part);
             if (channel.isOpen()) {
@@ -167,7 +173,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     @Override
     public boolean hasQueue() {
-        return !ahead.isEmpty();
+        return !ahead.isEmpty() || declaredBytes > 0;
+    }
+
+    @Override
+    public long declaredBytes() {
+        return declaredBytes;
     }
 
     @Override
@@ -175,6 +186,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         return loads
                 || (exchange != null
                         && !exchange.isReceived()
+                        && declaredBytes == 0
                         && HttpUtil.getContentLength(exchange.request, Long.MAX_VALUE) > MOST_AHEAD_BYTES);
     }
 
@@ -200,13 +212,37 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
                 channel, "too many requests wait on this connection. Send them again, on several.");
     }
 
-    private void onQueued(HttpRequest request) {
-        pipelines = true;
+    private void count(HttpObject part) {
+        if (part instanceof HttpRequest request) {
+            long length = request.decoderResult().isSuccess() ? HttpUtil.getContentLength(request, 0L) : 0;
+            declaredBytes = length > MOST_AHEAD_BYTES && channel.isBare() ? length : 0;
+            if (declaredBytes > 0) {
+                watchUnread(request);
+                if (unread != null && writers.spaceOf(request, channel).isPresent()) {
+                    unread.onLiveWrite();
+                }
+            }
+        } else if (part instanceof HttpContent content) {
+            declaredBytes = Math.max(0, declaredBytes - content.content().readableBytes());
+        }
+    }
+
+    private void watchUnread(HttpRequest request) {
         if (!skimming && (unread == null || unread.isOver())) {
+            Tickets others = writers.reachesAllSpaces(request, channel) ? writers::open : Tickets.NONE;
             unread = writers.spaceOfCaller(request, channel)
-                    .map(space -> new UnreadRequests(channel, this, nanos -> writers.open(space, nanos)))
+                    .map(space -> new UnreadRequests(
+                            channel,
+                            this,
+                            nanos -> writers.open(space, nanos),
+                            nanos -> others.open(Tickets.EVERY_SPACE, nanos)))
                     .orElse(null);
         }
+    }
+
+    private void onQueued(HttpRequest request) {
+        pipelines = true;
+        watchUnread(request);
         Optional<String> live = writers.spaceOf(request, channel);
         loads = live.isEmpty() && request.uri().startsWith(WriteBody.PATH);
         if (live.isPresent()) {

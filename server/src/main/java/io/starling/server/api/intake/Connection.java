@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.starling.server.net.Networks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -381,6 +382,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     public boolean isReading() {
         return reading;
+    }
+
+    /** Whether its socket holds the caller's bytes and no others, so that they can be counted. */
+    public boolean isBare() {
+        return stamps == null && pipeline().get(SslHandler.class) == null;
     }
 
     boolean wasDelayedElsewhere() {

@@ -2,13 +2,13 @@ package io.starling.server.api.intake;
 
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets.Ticket;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Has a space wait for the bytes in a socket whose caller may write there, and sends requests without waiting for replies. Any of
+ * Has the spaces in which a caller may write wait for the bytes in its socket that are not known to be part of a body. Any of
  * them may be a live write. It has them read before they are late, so only a queue that is too long for that makes results stale.
  * Only the connection's loop may call.
  */
@@ -20,10 +20,13 @@ public final class UnreadRequests implements Backlog {
 
     /** What reads the connection. */
     public interface Reader {
-        /** Whether it holds requests on which it has not begun. */
+        /** Whether it holds requests on which it has not begun, or is in the middle of a long one. */
         boolean hasQueue();
 
-        /** Whether the socket's bytes are taken to be the rest of one long request, or of a load that is not live. */
+        /** How many of the next bytes belong to a long body, by its declared length. */
+        long declaredBytes();
+
+        /** Whether the socket's bytes are taken to be the rest of a body that cannot be counted, or of a load that is not live. */
         boolean isUploading();
 
         /** It should read what has come. Returns whether it has room for that. */
@@ -39,7 +42,9 @@ public final class UnreadRequests implements Backlog {
     private final Connection connection;
     private final Reader reader;
     private final LongFunction<Ticket> tickets;
-    private @Nullable Ticket ticket;
+    private final LongFunction<Ticket> ticketsOfOthers;
+
+    private List<Ticket> open = List.of();
     private boolean bringsLiveWrites;
     private boolean skimming;
     private boolean over;
@@ -52,8 +57,13 @@ public final class UnreadRequests implements Backlog {
 
     private long markBytes;
 
-    /** @param tickets opens one in that space, from the given time */
-    public UnreadRequests(Connection connection, Reader reader, LongFunction<Ticket> tickets) {
+    /**
+     * @param tickets opens one in the space of the caller's requests, from the given time
+     * @param ticketsOfOthers the same for all further spaces in which it may write
+     */
+    public UnreadRequests(
+            Connection connection, Reader reader, LongFunction<Ticket> tickets, LongFunction<Ticket> ticketsOfOthers) {
+        this.ticketsOfOthers = ticketsOfOthers;
         this.connection = connection;
         this.reader = reader;
         this.tickets = tickets;
@@ -75,19 +85,21 @@ public final class UnreadRequests implements Backlog {
     @Override
     public OptionalLong waitingSince(long polledNanos) {
         if (!connection.isOpen()) {
-            if (ticket != null && connection.hasLostBytes()) {
-                ticket.fail();
-                ticket = null;
+            if (connection.hasLostBytes()) {
+                open.forEach(Ticket::fail);
+                open = List.of();
             }
             return end();
         }
-        boolean hasPassedMark = connection.readBytes() >= markBytes;
+        long declaredBytes = skimming ? 0 : reader.declaredBytes();
+        long knownBytes = connection.readBytes() + declaredBytes;
+        boolean hasPassedMark = knownBytes >= markBytes;
         if (hasPassedMark && skimming) {
             reader.hangUp();
             return end();
         }
         long arrivedBytes = connection.arrivedBytes();
-        boolean isEmpty = arrivedBytes == connection.readBytes();
+        boolean isEmpty = arrivedBytes <= knownBytes;
         if (isEmpty && !reader.hasQueue()) {
             return end();
         }
@@ -97,11 +109,13 @@ public final class UnreadRequests implements Backlog {
             markBytes = arrivedBytes;
         }
         long avoidableNanos = bringsLiveWrites ? 0 : polledNanos - readNanos;
-        boolean isStuck = avoidableNanos > READ_AHEAD_NANOS && !reader.readAhead();
+        boolean isStuck = avoidableNanos > READ_AHEAD_NANOS && !reader.readAhead() && declaredBytes == 0;
         if (isEmpty || reader.isUploading()) {
-            replaceTicket(null);
-        } else if (hasPassedMark || ticket == null) {
-            replaceTicket(tickets.apply(readNanos));
+            replaceTickets(List.of());
+        } else if (hasPassedMark || open.isEmpty()) {
+            // A live writer's backlog may last for as long as its space's limits say, and those must not touch others.
+            Ticket own = tickets.apply(readNanos);
+            replaceTickets(bringsLiveWrites ? List.of(own) : List.of(own, ticketsOfOthers.apply(readNanos)));
         } else if (!skimming && isStuck && avoidableNanos > MOST_NANOS) {
             skimming = true;
             markBytes = arrivedBytes;
@@ -112,14 +126,12 @@ public final class UnreadRequests implements Backlog {
 
     private OptionalLong end() {
         over = true;
-        replaceTicket(null);
+        replaceTickets(List.of());
         return OptionalLong.empty();
     }
 
-    private void replaceTicket(@Nullable Ticket next) {
-        if (ticket != null) {
-            ticket.close();
-        }
-        ticket = next;
+    private void replaceTickets(List<Ticket> next) {
+        open.forEach(Ticket::close);
+        open = next;
     }
 }
