@@ -8,6 +8,7 @@ import io.starling.verify.check.Verdict;
 import io.starling.verify.drive.Box;
 import io.starling.verify.drive.Recorder;
 import io.starling.verify.drive.Target;
+import io.starling.verify.drive.Troubles;
 import io.starling.verify.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +78,12 @@ public final class VerifyCommand implements Callable<Integer> {
             description =
                     "Put so many bad lines before a write every 2 s, which then waits unread. That makes everybody's results stale.")
     int fillerLines;
+
+    @Option(
+            names = "--late",
+            description =
+                    "Have about two writes a second refused, and left missing for a while. That makes results near them stale.")
+    boolean late;
 
     @Option(
             names = "--spaces",
@@ -149,7 +156,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
             try (var history = new HistoryFile(file)) {
                 System.err.println("Recording through " + String.join(", ", target.gateways()));
-                Recorder.run(target, client, fleet, city, ownSeed, fillerLines, over, history);
+                Recorder.run(target, client, fleet, city, ownSeed, new Troubles(fillerLines, late), over, history);
             }
             return file;
         }

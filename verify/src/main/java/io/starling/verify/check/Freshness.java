@@ -160,8 +160,9 @@ final class Freshness {
     private List<State> statesWithout(List<Operation> late, long snapshot) {
         Life.Span span = lifeOf(late.get(0)).at(snapshot);
         List<State> states = span.possibleAt(snapshot).stream()
-                .filter(state ->
-                        late.stream().allMatch(write -> write.isMark() || write.version.isAbove(state.version())))
+                .filter(state -> late.stream()
+                        .allMatch(write ->
+                                write.isMark() || write.wasRefused() || write.version.isAbove(state.version())))
                 .toList();
         return states.isEmpty() ? span.possibleAt(snapshot) : states;
     }

@@ -34,7 +34,7 @@ final class Lacks {
                     ? ofMark(write, times)
                     : new Lack(reached.getOrDefault(write.version, 0L), snapshot -> true);
             List<DueWrites.Try> tries = times.tries.of(write);
-            times.freshness.add(write, tries, lack, write.isMark() && !write.isKeyless() ? ofKeyed(write) : lack);
+            times.freshness.add(write, tries, lack, unsettled(write, lack));
         }
     }
 
@@ -81,9 +81,12 @@ final class Lacks {
         });
     }
 
-    /** A snapshot lacks a mark that has a key until that is settled, wherever its object goes meanwhile. */
-    private static Lack ofKeyed(Operation mark) {
-        return new Lack(mark.wasRefused() ? Long.MAX_VALUE : mark.settledAt(), snapshot -> true);
+    /** A mark that has a key is missing until it is settled, and so are the labels of an overtaken write, wherever the object goes. */
+    private static Lack unsettled(Operation write, Lack atLeast) {
+        if (write.isKeyless() || (!write.isMark() && !write.wasRefused())) {
+            return atLeast;
+        }
+        return new Lack(write.wasRefused() ? Long.MAX_VALUE : write.settledAt(), snapshot -> true);
     }
 
     private static long before(Operation write, Times times) {

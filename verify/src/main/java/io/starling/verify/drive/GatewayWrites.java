@@ -11,6 +11,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class GatewayWrites implements Route {
     /** A gateway rejects this by itself and at once, which shows that the request before it has arrived. */
     private static final Write NAMELESS = Write.getDefaultInstance();
+
+    private static final long TOO_LATE_MILLIS = 10;
 
     private static final class Open {
         final WriteRequest request;
@@ -38,6 +41,7 @@ final class GatewayWrites implements Route {
     private final Loop loop;
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private @Nullable ClientCallStreamObserver<WriteRequest> stream;
+    private OptionalLong clockOffsetMillis = OptionalLong.empty();
     private long numbers;
     private int generation;
 
@@ -49,14 +53,25 @@ final class GatewayWrites implements Route {
 
     @Override
     public void write(List<Write> writes, Consumer<Outcome> whenKnown) {
+        send(WriteRequest.newBuilder().addAllWrites(writes), whenKnown);
+    }
+
+    /** Sends the writes past their deadline, so that the gateway refuses them. The first call only learns its clock. */
+    void writeTooLate(List<Write> writes, Consumer<Outcome> whenKnown) {
+        var request = WriteRequest.newBuilder().addAllWrites(writes).setSent(0);
+        clockOffsetMillis.ifPresent(offset -> {
+            long nowMillis = loop.nowMicros() / 1000 + offset;
+            request.setSent(nowMillis - 2 * TOO_LATE_MILLIS).setDeadline(nowMillis - TOO_LATE_MILLIS);
+        });
+        send(request, whenKnown);
+    }
+
+    private void send(WriteRequest.Builder draft, Consumer<Outcome> whenKnown) {
         if (!open.isEmpty()
                 && loop.nowMicros() - open.firstEntry().getValue().sent > Gateway.PATIENCE_SECONDS * 1_000_000) {
             giveUp();
         }
-        var request = WriteRequest.newBuilder()
-                .setNumber(++numbers)
-                .addAllWrites(writes)
-                .build();
+        var request = draft.setNumber(++numbers).build();
         var waiting = new Open(request, loop.nowMicros(), Route.once(loop, whenKnown));
         open.put(request.getNumber(), waiting);
         var to = stream();
@@ -100,6 +115,9 @@ final class GatewayWrites implements Route {
 
     private void onReply(WriteReply reply) {
         long now = loop.nowMicros();
+        if (reply.getTime() != 0) {
+            clockOffsetMillis = OptionalLong.of(reply.getTime() - now / 1000);
+        }
         open.headMap(reply.getNumber(), true)
                 .values()
                 .forEach(earlier -> earlier.reached = Math.min(earlier.reached, now));

@@ -35,22 +35,27 @@ public final class Recorder {
     /** Of those, the ones that have filler before them. */
     private static final double FILLED_SHARE = 0.05;
 
+    /** About two a second, which leaves most results fresh from level 7. */
+    private static final double REFUSED_SHARE = 0.008;
+
+    private static final int LONGEST_LATE_MS = 2000;
+
     private final Loop loop;
     private final Inputs inputs;
     private final Failover failover;
     private final FenceUser fences;
     private final List<Gateway> gateways = new ArrayList<>();
-    private final List<Route> routes = new ArrayList<>();
+    private final List<GatewayWrites> routes = new ArrayList<>();
     private final List<Route> httpRoutes = new ArrayList<>();
     private final List<GatewayWatch> watches = new ArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool(
             new ThreadFactoryBuilder().setDaemon(true).build());
-    private final int fillerLines;
+    private final Troubles troubles;
     private final List<Mover> movers = new ArrayList<>();
     private long lookedMicros;
 
-    private Recorder(Loop loop, Inputs inputs, StarlingClient client, int fillerLines) {
-        this.fillerLines = fillerLines;
+    private Recorder(Loop loop, Inputs inputs, StarlingClient client, Troubles troubles) {
+        this.troubles = troubles;
         this.loop = loop;
         this.inputs = inputs;
         this.failover = new Failover(loop, client, inputs);
@@ -62,7 +67,6 @@ public final class Recorder {
      *
      * @param client for the share of the traffic that fails over; the caller closes it
      * @param fleet the tag of its objects and the start of their ids, which nobody else in its space may use
-     * @param fillerLines how many bad lines go before some of the writes over HTTP
      */
     public static void run(
             Target target,
@@ -70,12 +74,12 @@ public final class Recorder {
             String fleet,
             Box box,
             long seed,
-            int fillerLines,
+            Troubles troubles,
             BooleanSupplier over,
             Consumer<Event> history)
             throws IOException {
         var inputs = new Inputs(seed, fleet, box);
-        var recorder = new Recorder(new Loop(history), inputs, client, fillerLines);
+        var recorder = new Recorder(new Loop(history), inputs, client, troubles);
         try {
             HttpClient http = target.http();
             for (String address : target.gateways()) {
@@ -95,8 +99,8 @@ public final class Recorder {
     private void start(BooleanSupplier over) {
         for (Gateway gateway : gateways) {
             routes.add(new GatewayWrites(gateway, failover));
-            httpRoutes.add(
-                    new HttpWrites(gateway, failover, threads, () -> inputs.chance(FILLED_SHARE) ? fillerLines : 0));
+            httpRoutes.add(new HttpWrites(
+                    gateway, failover, threads, () -> inputs.chance(FILLED_SHARE) ? troubles.fillerLines() : 0));
             for (boolean overWebSocket : List.of(false, true)) {
                 var watch = new GatewayWatch(gateway, inputs, overWebSocket);
                 watches.add(watch);
@@ -127,6 +131,10 @@ public final class Recorder {
     }
 
     private Route anyRoute() {
+        if (troubles.refusals() && inputs.chance(REFUSED_SHARE)) {
+            return new LateWrites(
+                    loop, routes.get(inputs.random.nextInt(routes.size())), inputs.random.nextInt(LONGEST_LATE_MS));
+        }
         return (inputs.chance(HTTP_SHARE) ? httpRoutes : routes).get(inputs.random.nextInt(routes.size()));
     }
 

@@ -73,6 +73,12 @@ class FreshnessTest {
                         s -> s.query(circle(2).setFilter(Queries.having("van")), 20),
                         s -> s.query(circle(2).setFilter(Queries.having("bus")), 20)),
                 new Case(
+                        "tags that a report without any has overtaken",
+                        s -> s.refused(report("b", 2, 5).setTags(Writes.tags("van")), "busy")
+                                .write(Writes.update("b", 3, 1.5, 0), APPLIED, 30),
+                        s -> s.query(circle(2).setFilter(Queries.having("van")), 30),
+                        s -> s.query(circle(1.2).setFilter(Queries.having("van")), 30)),
+                new Case(
                         "a query by id",
                         s -> s.refused(report("c", 1, 170), "busy"),
                         s -> s.query(Queries.ids("c"), 20),

@@ -220,14 +220,19 @@ final class Timeline {
         return new DueWrites.Lack(reached, snapshot -> at(snapshot).stream().allMatch(isOlder));
     }
 
-    /** A snapshot lacks a mark that has a key until that is settled, wherever its object goes meanwhile. */
+    /** A mark that has a key is missing until it is settled, and so are the labels of an overtaken write, wherever the object goes. */
     DueWrites.Lack wholeLackOf(Write write, long earliest) {
         String key = write.getMark().getKey();
-        if (key.isEmpty()) {
+        boolean hasLabels = write.hasTags() || write.hasFields() || write.getOp() == Write.Op.REMOVE;
+        if (write.hasMark() ? key.isEmpty() : !hasLabels) {
             return lackOf(write, earliest);
         }
         long settled = events.stream()
-                .filter(event -> event.write.getMark().getKey().equals(key))
+                .filter(event -> write.hasMark()
+                        ? event.write.getMark().getKey().equals(key)
+                        : !event.write.hasMark()
+                                && event.write.getEpoch() == write.getEpoch()
+                                && event.write.getSeq() == write.getSeq())
                 .mapToLong(Event::snapshot)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -493,7 +493,7 @@ final class Writers {
         private void count(Knowledge needed, long sentNanos, long fromNanos) {
             var attempt = new History.Try(new DueWrites.Try(sentNanos / 1000, fromNanos / 1000), needed);
             batch.stream()
-                    .filter(errand -> !errand.reusesKey && !errand.reusesSeq)
+                    .filter(errand -> !errand.reusesKey && !errand.reusesSeq && !errand.mayLackProof)
                     .forEach(errand -> errand.tries.accept(attempt));
         }
 
