@@ -99,7 +99,9 @@ final class ActorEnv implements Env {
             if (neighbour != null) {
                 Frame frame = Frame.of(self.slot(), to.slot(), message, platform.transport.pool());
                 flow.onQueued(frame.length());
-                neighbour.deliver(self, frame, frame.parse(), flow);
+                Envelope copy = frame.parse();
+                neighbour.deliver(self, frame, copy, flow);
+                platform.spread(self, to.slot(), copy, true);
             }
             return;
         }
@@ -118,6 +120,7 @@ final class ActorEnv implements Env {
         ActorRunner neighbour = platform.actor(slot);
         if (neighbour != null) {
             neighbour.leave(self, message);
+            platform.spread(self, slot, message, false);
         }
     }
 

@@ -68,7 +68,9 @@ final class ActorLoop extends SingleThreadIoEventLoop {
         workload.begin();
         ActorRunner actor = platform.actor(frame.toSlot());
         if (actor != null) {
-            actor.deliver(new Address(fromNode, frame.fromSlot()), frame, message, null);
+            var from = new Address(fromNode, frame.fromSlot());
+            actor.deliver(from, frame, message, null);
+            platform.spread(from, frame.toSlot(), message, true);
             actor.holdBackIfSwamped();
         }
     }

@@ -208,7 +208,8 @@ final class ActorRunner {
         }
     }
 
-    private void wake() {
+    /** Any thread may call. */
+    void wake() {
         if (!apart) {
             loop.wake();
         } else if (!Thread.currentThread().equals(ownThread)) {

@@ -8,6 +8,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.wire.Envelope;
 import io.starling.server.net.Mtu;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
@@ -106,6 +107,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         return Runtime.getRuntime().maxMemory();
     }
 
+    @Override
+    public int cores() {
+        return cores;
+    }
+
     /** A local cluster gives each JVM only its share of the cores, and their true number in this property. */
     @Override
     public int machineCores() {
@@ -168,6 +174,20 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Nullable
     ActorRunner actor(int slot) {
         return actors.get(slot);
+    }
+
+    /** Passes on a message that has reached a slot, if it is for other actors too. None may recycle it. */
+    void spread(Address from, int slot, Envelope message, boolean waking) {
+        for (int number = 1; number < Address.MOST_QUERY_ACTORS && Address.reachesAllQueries(slot, message); number++) {
+            ActorRunner other = actors.get(Address.slotOfQueries(number));
+            if (other == null) {
+                return;
+            }
+            other.leave(from, message);
+            if (waking) {
+                other.wake();
+            }
+        }
     }
 
     boolean stopped() {

@@ -62,6 +62,11 @@ final class PatientPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public int cores() {
+        return real.cores();
+    }
+
+    @Override
     public NodeRoom room() {
         return real.room();
     }

@@ -10,7 +10,9 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Bundle;
+import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.RegionMessage;
 import io.starling.server.net.HostPort;
 import io.starling.server.runtime.TestNode.Probe;
 import java.io.IOException;
@@ -104,6 +106,26 @@ class ThreadPlatformTest {
             awaitThread(host, "rounds");
             for (long number = 1, last = remote.inbox.size() + 20L; number <= last; number++) {
                 assertThat(remote.next().number()).isEqualTo(number);
+            }
+        }
+    }
+
+    @Test
+    void allActorsForQueriesGetACutAndOnlyOneAnAnswer() throws Exception {
+        try (var large = new TestNode("test", TestNode.freeName(), null, 4)) {
+            Probe first = large.spawn(Address.QUERIES);
+            Probe second = large.spawn(Address.slotOfQueries(1));
+            Envelope answer = Envelope.newBuilder()
+                    .setRegion(RegionMessage.getDefaultInstance())
+                    .build();
+            for (Probe sender : List.of(large.spawn(Address.WRITES), node.spawn(Address.QUERIES))) {
+                Envelope cut =
+                        Envelope.newBuilder().setCut(Cut.getDefaultInstance()).build();
+                sender.send(first.env.self(), answer);
+                sender.send(first.env.self(), cut);
+                assertThat(second.next().message()).isEqualTo(cut);
+                assertThat(first.next().message()).isEqualTo(answer);
+                assertThat(first.next().message()).isEqualTo(cut);
             }
         }
     }

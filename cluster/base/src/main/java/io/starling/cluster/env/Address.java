@@ -1,5 +1,6 @@
 package io.starling.cluster.env;
 
+import io.starling.cluster.wire.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /** One actor: its node's name, which is the node's host and port, and its slot in that node. */
@@ -31,6 +32,14 @@ public record Address(String node, int slot) {
     /** Which of a gateway's actors for queries has the slot, or -1 if none has. */
     public static int numberOfQueries(int slot) {
         return slot == QUERIES ? 0 : slot >= SECOND_QUERIES ? slot - SECOND_QUERIES + 1 : -1;
+    }
+
+    /**
+     * Whether each of the node's actors for queries gets the message, and not only the first, to which it is addressed. That
+     * holds for all but the answers to one of them, so that none can miss a reason to call its results stale.
+     */
+    public static boolean reachesAllQueries(int toSlot, Envelope message) {
+        return toSlot == QUERIES && !message.hasRegion() && !message.hasLedger() && !message.hasBundle();
     }
 
     public boolean isQueries() {

@@ -11,6 +11,11 @@ public interface Platform extends Spawner {
 
     NodeRoom room();
 
+    /** The cores that it may use. */
+    default int cores() {
+        return 1;
+    }
+
     /** The cores of its machine, which other nodes may share. */
     default int machineCores() {
         return 1;

@@ -8,16 +8,24 @@ import java.util.concurrent.atomic.AtomicLong;
  * A share of the node's room for queries. Large ones cannot fill it, so that they never keep the ordinary ones out.
  * However short the node is, ordinary ones may have an eighth of it. Any thread may use it.
  */
-public final class QueryRoom implements Room {
+public class QueryRoom implements Room {
     public static final long LARGE_BYTES = 16 << 10;
 
     private final NodeRoom node;
     private final long limitBytes;
-    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong usedBytes;
 
     public QueryRoom(NodeRoom node, long limitBytes) {
         this.node = node;
         this.limitBytes = limitBytes;
+        usedBytes = new AtomicLong();
+    }
+
+    /** Another way into the same room. */
+    protected QueryRoom(QueryRoom same) {
+        node = same.node;
+        limitBytes = same.limitBytes;
+        usedBytes = same.usedBytes;
     }
 
     public boolean fits(long bytes) {

@@ -111,6 +111,11 @@ final class SimEnv extends SimThread implements Env {
                 process.messagesSent++;
             }
             world.network().send(this, to, message, traffic);
+            if (Address.reachesAllQueries(to.slot(), message)) {
+                for (int number = 1; number < world.node(to.node()).queryActors(); number++) {
+                    world.network().send(this, new Address(to.node(), Address.slotOfQueries(number)), message, traffic);
+                }
+            }
         }
     }
 

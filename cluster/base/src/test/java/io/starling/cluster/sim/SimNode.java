@@ -86,6 +86,7 @@ public final class SimNode implements Platform {
     private Machine machine;
     private @Nullable Incarnation process;
     private long heapBytes = 4L << 30;
+    private int cores = 1;
     private int machineCores = 1;
     private boolean powerless;
     private boolean showsUptime;
@@ -192,6 +193,25 @@ public final class SimNode implements Platform {
     /** Call before it boots. */
     public void heapBytes(long bytes) {
         heapBytes = bytes;
+    }
+
+    @Override
+    public int cores() {
+        return cores;
+    }
+
+    /** From its next start on. */
+    public void cores(int count) {
+        cores = count;
+    }
+
+    /** How many actors for queries it runs. */
+    public int queryActors() {
+        int count = 0;
+        while (process != null && process.actors.containsKey(Address.slotOfQueries(count))) {
+            count++;
+        }
+        return count;
     }
 
     @Override

@@ -10,7 +10,7 @@ import io.starling.cluster.ledger.Ledger;
 import io.starling.cluster.manager.Manager;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
-import io.starling.cluster.queries.QueryGateway;
+import io.starling.cluster.queries.QueryActors;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.relay.Forwarder;
 import io.starling.cluster.relay.Relayed;
@@ -56,8 +56,8 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
                     sequencer::leave);
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
-        QueryGateway queries = Relayed.spawn(
-                border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes(), writes.spaces().accounts));
+        var queries = new QueryActors(
+                border, QueryActors.countFor(platform.cores()), platform.heapBytes(), writes.spaces().accounts);
         AdminPort admin = startAgent(settings, platform, border, sequencer, Optional.of(writes.voice()), restart);
 
         return new Node(admin, Optional.of(new SpaceGateway(writes, queries, admin).ofDefault()), sequencer::leave);

@@ -15,7 +15,7 @@ import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
-import io.starling.cluster.queries.QueryGateway;
+import io.starling.cluster.queries.QueryActors;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.CommonRow;
@@ -35,12 +35,12 @@ import java.util.function.Supplier;
 /** Hands out the ports of each space, and passes changes of the spaces to the ledger's catalog. */
 public final class SpaceGateway implements SpacePort {
     private final WriteRouter writes;
-    private final QueryGateway queries;
+    private final QueryActors queries;
     private final AdminPort admin;
     private final Accounts accounts;
     private final Ports ofDefault;
 
-    public SpaceGateway(WriteRouter writes, QueryGateway queries, AdminPort admin) {
+    public SpaceGateway(WriteRouter writes, QueryActors queries, AdminPort admin) {
         this.writes = writes;
         this.queries = queries;
         this.admin = admin;

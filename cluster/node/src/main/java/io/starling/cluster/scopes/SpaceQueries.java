@@ -5,7 +5,7 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Unready;
-import io.starling.cluster.queries.QueryGateway;
+import io.starling.cluster.queries.QueryActors;
 import io.starling.cluster.spaces.Account;
 import io.starling.model.SpacePrefix;
 import java.util.List;
@@ -13,11 +13,11 @@ import java.util.Optional;
 
 /** The way to the regions for one space other than {@code default}. */
 final class SpaceQueries implements QueryPort {
-    private final QueryGateway gateway;
+    private final QueryActors gateway;
     private final Account account;
     private final SpaceGateway spaces;
 
-    SpaceQueries(QueryGateway gateway, Account account, SpaceGateway spaces) {
+    SpaceQueries(QueryActors gateway, Account account, SpaceGateway spaces) {
         this.gateway = gateway;
         this.account = account;
         this.spaces = spaces;

@@ -4,10 +4,8 @@ import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Meters;
 import java.util.function.DoubleConsumer;
 
-/** The metrics of a gateway's standing queries. */
+/** The gauges of a gateway's standing queries. */
 final class GatewayMeters {
-    private final DoubleConsumer querySeconds;
-    private final DoubleConsumer staleQuerySeconds;
     private final DoubleConsumer streams;
     private final DoubleConsumer slowStreams;
     private final DoubleConsumer queries;
@@ -16,8 +14,6 @@ final class GatewayMeters {
     private final DoubleConsumer restingQueries;
 
     GatewayMeters(Meters meters) {
-        querySeconds = meters.counter("query_seconds_total", "The time that standing queries have stood, summed.");
-        staleQuerySeconds = meters.counter("stale_query_seconds_total", "The part of that time that they were stale.");
         streams = meters.gauge("streams", "Open watch streams.");
         slowStreams = meters.gauge("slow_streams", "Streams whose subscriber does not keep up.");
         queries = meters.gauge("standing_queries", "Standing queries.");
@@ -27,9 +23,7 @@ final class GatewayMeters {
                 meters.gauge("resting_queries", "Standing queries that are set aside for lack of time or memory.");
     }
 
-    void record(GatewayStatus status, boolean allStale, double seconds) {
-        querySeconds.accept(status.getQueries() * seconds);
-        staleQuerySeconds.accept((allStale ? status.getQueries() : status.getLateQueries()) * seconds);
+    void record(GatewayStatus status) {
         streams.accept(status.getStreams());
         slowStreams.accept(status.getSlowStreams());
         queries.accept(status.getQueries());

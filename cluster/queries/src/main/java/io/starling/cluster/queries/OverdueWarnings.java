@@ -31,7 +31,7 @@ final class OverdueWarnings {
         if (!timeline.haveCutsStopped(env.nanos())) {
             return false;
         }
-        if (from.node().equals(env.self().node())) {
+        if (from.node().equals(env.self().node()) && env.self().slot() == Address.QUERIES) {
             gateways.stream()
                     .filter(peer -> !peer.getNode().equals(from.node()))
                     .forEach(peer -> env.send(new Address(peer.getNode(), Address.QUERIES), word));

@@ -20,6 +20,8 @@ import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.queries.hosts.Hosts;
+import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.limits.SharedRoom;
 import io.starling.cluster.queries.oneshots.Batches;
 import io.starling.cluster.queries.oneshots.OneShots;
 import io.starling.cluster.queries.plans.Plans;
@@ -37,14 +39,13 @@ import io.starling.model.SpacePrefix;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 
 /**
- * The actor that answers a gateway's queries, standing and one-shot, from the regions. It keeps time for the others: at
+ * One of the actors that answer a gateway's queries, standing and one-shot, from the regions. It keeps time for the others: at
  * each cut it starts what is due and sends the hosts their orders, and once their frames have come it sends the streams
  * theirs.
  */
-public final class QueryGateway implements Actor, QueryPort {
+final class QueryGateway implements Actor {
     /** How long results wait for those of their stream's other hosts, to share their frames. */
     private static final long LINGER_NANOS = MILLISECONDS.toNanos(3);
 
@@ -57,8 +58,8 @@ public final class QueryGateway implements Actor, QueryPort {
     private static final long REPORT_NANOS = MILLISECONDS.toNanos(100);
     private static final long IDLE_NANOS = 10 * REPORT_NANOS;
 
-    private final Env env;
-    private final Account ofDefault;
+    final Env env;
+
     private final Timeline timeline;
     private final OverdueWarnings warnings;
     private final ReadBarrier barrier;
@@ -71,7 +72,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final OneShots oneShots;
     private final Batches batches;
     private final Strain strain;
-    private final GatewayMeters meters;
+    private final GatewayReports.Reporter reporter;
     private final LongConsumer published;
     private final Timer linger;
     private final Timer tick;
@@ -89,23 +90,22 @@ public final class QueryGateway implements Actor, QueryPort {
     private long sentNanos;
     private long reportedNanos;
 
-    /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
-    public QueryGateway(Env env, long heapBytes, Accounts spaces) {
-        ofDefault = spaces.ofDefault;
+    QueryGateway(Env env, Commons commons, GatewayReports reports, Accounts spaces) {
         this.env = env;
         timeline = new Timeline(env, spaces);
         warnings = new OverdueWarnings(env, timeline);
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);
         hosts = new Hosts(env, timeline);
-        follows = new Follows(env, timeline, heapBytes);
-        plans = new Plans(env, hosts, follows, timeline, heapBytes);
-        streams = new Streams(env, mailbox, timeline, barrier, plans, heapBytes);
-        oneShots = new OneShots(env, timeline, barrier, plans, heapBytes);
-        batches = new Batches(env, timeline, barrier, plans, oneShots);
-        fences = new FenceReads(env, timeline, barrier, heapBytes);
+        follows =
+                new Follows(env, timeline, commons.heapBytes, limit -> commons.share(Commons.Buffer.SIGHTINGS, limit));
+        plans = new Plans(env, hosts, follows, timeline, commons);
+        streams = new Streams(env, mailbox, timeline, barrier, plans, commons);
+        oneShots = new OneShots(env, timeline, barrier, plans, commons);
+        batches = new Batches(env, timeline, barrier, plans, oneShots, commons);
+        fences = new FenceReads(env, timeline, barrier, commons.heapBytes);
         strain = new Strain(env.nanos());
-        meters = new GatewayMeters(env.meters());
+        reporter = reports.reporter(env, commons.actor);
         reportedNanos = env.nanos();
         reviewedNanos = reportedNanos;
         sentNanos = reportedNanos;
@@ -115,8 +115,7 @@ public final class QueryGateway implements Actor, QueryPort {
         tick.setAt(reportedNanos + REPORT_NANOS);
     }
 
-    @Override
-    public void query(Query query, Reply<Answers> reply) {
+    void query(Query query, Reply<Answers> reply) {
         long arrivedNanos = env.nanos();
         // With moves, since the places in the answer must be those of its snapshot.
         Request request = plans.searches.of(query, true);
@@ -126,25 +125,23 @@ public final class QueryGateway implements Actor, QueryPort {
         });
     }
 
-    @Override
-    public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
+    void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
         long arrivedNanos = env.nanos();
         List<Request> requests =
                 queries.stream().map(query -> plans.searches.of(query, true)).toList();
         mailbox.post(batches.prepare(requests, reply, arrivedNanos));
     }
 
-    @Override
-    public Stream open(Subscriber subscriber) {
-        return open(ofDefault, subscriber);
+    /** Any thread may use it. */
+    SharedRoom roomForOneShots() {
+        return oneShots.room();
     }
 
-    public Stream open(Account account, Subscriber subscriber) {
+    QueryPort.Stream open(Account account, Subscriber subscriber) {
         return streams.connect(account, subscriber);
     }
 
-    @Override
-    public Optional<Unready> unready() {
+    Optional<Unready> unready() {
         return timeline.lease.unready(env.nanos()).or(() -> lackOfHosts);
     }
 
@@ -168,7 +165,7 @@ public final class QueryGateway implements Actor, QueryPort {
         }
     }
 
-    public FenceReads fences() {
+    FenceReads fences() {
         return fences;
     }
 
@@ -309,14 +306,11 @@ public final class QueryGateway implements Actor, QueryPort {
         plans.describe(status);
         long snapshot = streams.describe(status);
         status.setAgeMs((int) NANOSECONDS.toMillis(Math.max(0, timeline.ageNanos(snapshot, now))));
-        meters.record(
-                status.build(), timeline.isStale(SpacePrefix.DEFAULT, snapshot, now), (now - reportedNanos) / 1e9);
+        reporter.report(
+                status.build(),
+                fences.readers(),
+                timeline.isStale(SpacePrefix.DEFAULT, snapshot, now),
+                (now - reportedNanos) / 1e9);
         reportedNanos = now;
-        status.setStreams(status.getStreams() + fences.readers());
-        env.send(
-                new Address(env.self().node(), Address.AGENT),
-                Envelope.newBuilder()
-                        .setReport(Report.newBuilder().setQueries(status))
-                        .build());
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Owns the actor that answers a gateway's queries. Its parts depend one way: {@code streams} and {@code oneshots} read
+ * Owns the actors that answer a gateway's queries, which share only its {@code limits}. The parts of each depend one way: {@code streams} and {@code oneshots} read
  * {@code plans}, which run on {@code hosts} and {@code follows}. {@code docs/queries.md} explains them.
  *
  * <p>It stores nothing on disk and changes nothing in the cluster. Callers' threads only check and prepare queries, and

@@ -81,8 +81,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             publisher.opened(shard, new Table(shard), snapshot);
         }
-        QueryGateway gateway =
-                Relayed.spawn(this, Address.QUERIES, env -> new QueryGateway(env, 4L << 30, new Accounts()));
+        var gateway = new QueryActors(this, 1, 4L << 30, new Accounts());
         streams = Stream.generate(() -> gateway.open(this)).limit(STREAMS).toList();
         View common = View.newBuilder()
                 .addAllShards(Collections.nCopies(

@@ -38,7 +38,17 @@ final class QueryGatewayTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void answersStayExactThroughFaultsAndAreFreshAfterThem(long seed) {
-        Rig rig = seed % 3 == 0 ? new Rig(seed, OBJECTS) : new Rig(seed, OBJECTS).withTwins();
+        goThroughFaults(seed, new Rig(seed, OBJECTS));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void soDoThoseOfSeveralActors(long seed) {
+        goThroughFaults(seed, Rig.withActors(seed, OBJECTS, 4L << 30, 2));
+    }
+
+    private void goThroughFaults(long seed, Rig plain) {
+        Rig rig = seed % 3 == 0 ? plain : plain.withTwins();
         CheckingSubscriber subscriber = watchMany(rig, seed % 2 == 0);
         CheckingSubscriber other = watchMany(rig, seed % 2 != 0);
         for (int round = 0; round < 12; round++) {

@@ -51,7 +51,7 @@ final class Rig {
     final World world;
     final SplittableRandom random;
     final Town town;
-    final QueryGateway gateway;
+    final QueryActors gateway;
     long snapshot = SimNode.EPOCH_MICROS;
     boolean cutsReachGateway = true;
     boolean cutsCoverWrites = true;
@@ -97,6 +97,14 @@ final class Rig {
     }
 
     Rig(long seed, int objects, long heapBytes, long hostHeapBytes) {
+        this(seed, objects, heapBytes, hostHeapBytes, 1);
+    }
+
+    static Rig withActors(long seed, int objects, long heapBytes, int actors) {
+        return new Rig(seed, objects, heapBytes, 4L << 30, actors);
+    }
+
+    private Rig(long seed, int objects, long heapBytes, long hostHeapBytes, int actors) {
         this.hostHeapBytes = hostHeapBytes;
         world = new World(seed);
         packs = seed / 2 % 2 == 1;
@@ -108,7 +116,7 @@ final class Rig {
             return new FeedActor(publisher[0]);
         });
         town.open(publisher[0], snapshot);
-        gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes, new Accounts()));
+        gateway = new QueryActors(boot(GATEWAY), actors, heapBytes, new Accounts());
         int middle = Town.STEP_E7 * Town.STEPS / 2;
         for (int i = 0; i < HOSTS.size(); i++) {
             bootHost(HOSTS.get(i));

@@ -214,6 +214,7 @@ final class Cluster {
         String name = "n" + settings.size();
         settings.put(
                 name, new NodeSettings(name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles));
+        world.node(name).cores(sharesMachines ? hosts : 2 * hosts);
         world.node(name).machineCores(sharesMachines || hosts == 1 ? 1 : 2 * hosts);
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
         if (seeds.equals(List.of(name))) {

@@ -4,6 +4,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.queries.Installs;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.sim.Network;
+import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Holdings;
 import java.util.Map;
@@ -16,7 +17,8 @@ enum PlantedBug {
     RESULT_WITHOUT_CERTIFICATE(() -> PlantedBug::searchTooLittle),
     SETTLED_AT_ONCE(() -> PlantedBug::settleAtOnce),
     IMAGE_WITHOUT_EVENTS(() -> PlantedBug::repairNoEvents),
-    OLD_WRITES_AFTER_A_SEAL(() -> PlantedBug::forgetTheFloor);
+    OLD_WRITES_AFTER_A_SEAL(() -> PlantedBug::forgetTheFloor),
+    QUERY_ACTOR_MISSES_FAILED_WRITES(() -> PlantedBug::tellOnlyTheFirstActor);
 
     @SuppressWarnings("ImmutableEnumChecker") // It holds a constructor.
     private final Supplier<Network.Tap> taps;
@@ -46,6 +48,17 @@ enum PlantedBug {
         changed.getCutsBuilder()
                 .getNoticeBuilder()
                 .setSettled(message.getCuts().getNotice().getSnapshot());
+        return changed.build();
+    }
+
+    /** Only the first of a gateway's actors for queries hears that writes are late or have failed. */
+    private static Envelope tellOnlyTheFirstActor(Address from, Address to, Envelope message) {
+        if (!message.hasCut() || Address.numberOfQueries(to.slot()) < 1) {
+            return message;
+        }
+        Envelope.Builder changed = message.toBuilder();
+        ClearTimes.Builder clear = changed.getCutBuilder().getClearBuilder();
+        clear.setNanos(clear.getMadeNanos()).clearNanosOfSpaces().clearOverdue();
         return changed.build();
     }
 

@@ -57,7 +57,8 @@ class SimulationTest {
         "ACK_BEFORE_SECOND_SYNC, No member has the committed data",
         "RESULT_WITHOUT_CERTIFICATE, EXACT:",
         "IMAGE_WITHOUT_EVENTS, EXACT:",
-        "SETTLED_AT_ONCE, FRESH:"
+        "SETTLED_AT_ONCE, FRESH:",
+        "QUERY_ACTOR_MISSES_FAILED_WRITES, TRIED:"
     })
     void catchesAPlantedBug(PlantedBug bug, String complaint) {
         // Many seeds catch each of these. A rarer bug needs a script, as in SealTest.

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Member;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.Share;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.FollowReport;
@@ -21,7 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 
 /** All the objects that one gateway follows. A snapshot is published once every session has come that far. */
 public final class Follows {
@@ -62,7 +65,7 @@ public final class Follows {
     private final Map<ByteString, Followed> byId = new HashMap<>();
     private final ObjectLinkedOpenHashSet<Followed> unplaced = new ObjectLinkedOpenHashSet<>();
     private final List<Refusal> refusals = new ArrayList<>();
-    private final long mostUnpublishedBytes;
+    private final Share share;
     private final Map<String, FollowSession> sessions = new LinkedHashMap<>();
     private final TreeMap<Long, List<News>> unpublished = new TreeMap<>();
 
@@ -77,7 +80,12 @@ public final class Follows {
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     public Follows(Env env, Cuts cuts, long heapBytes) {
-        mostUnpublishedBytes = Math.max(LEAST_UNPUBLISHED_BYTES, heapBytes / HEAP_PARTS_FOR_UNPUBLISHED);
+        this(env, cuts, heapBytes, limitBytes -> new Share(new AtomicLongArray(1), 0, limitBytes));
+    }
+
+    /** For one of several actors, which divide one limit. */
+    public Follows(Env env, Cuts cuts, long heapBytes, LongFunction<Share> shareOf) {
+        share = shareOf.apply(heapBytes / HEAP_PARTS_FOR_UNPUBLISHED);
         this.env = env;
         this.cuts = cuts;
     }
@@ -118,6 +126,7 @@ public final class Follows {
 
     /** Leaves the nodes that are late, and sends the orders that have gathered. */
     public void onCut() {
+        share.settle(sessions.isEmpty() ? 0 : unpublishedBytes());
         if (byId.isEmpty()) {
             unpublished.clear();
             return;
@@ -160,7 +169,7 @@ public final class Follows {
             }
             report.getRefusedList().forEach(key -> onRefused(session, key));
             session.onHeard(report.getSerializedSize());
-            if (unpublishedBytes() > mostUnpublishedBytes) {
+            if (unpublishedBytes() > mostUnpublishedBytes()) {
                 // First states come a slice at a time, and are charged to their queries as they do.
                 restart(Collections.max(sessions.values(), Comparator.comparingLong(each -> each.unpublishedBytes)));
             }
@@ -214,6 +223,10 @@ public final class Follows {
         }
     }
 
+    private long mostUnpublishedBytes() {
+        return Math.max(LEAST_UNPUBLISHED_BYTES, share.mostBytes());
+    }
+
     private long unpublishedBytes() {
         return sessions.values().stream()
                 .mapToLong(each -> each.unpublishedBytes)
@@ -247,7 +260,7 @@ public final class Follows {
     private void placeSome() {
         int unanswered =
                 sessions.values().stream().mapToInt(each -> each.unanswered).sum();
-        int most = unpublishedBytes() > mostUnpublishedBytes / 2 ? 0 : MOST_UNANSWERED - unanswered;
+        int most = unpublishedBytes() > mostUnpublishedBytes() / 2 ? 0 : MOST_UNANSWERED - unanswered;
         List<Followed> homeless = new ArrayList<>();
         for (int tries = 0; tries < most && !unplaced.isEmpty(); tries++) {
             Followed object = tries % 2 == 0 ? unplaced.removeLast() : unplaced.removeFirst();

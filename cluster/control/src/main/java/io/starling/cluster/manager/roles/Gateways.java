@@ -21,7 +21,7 @@ public final class Gateways {
     private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
 
     static final int LEAST = 8;
-    /** Of the thread for queries, which is the one part of a gateway that more cores do not help. */
+    /** Of its busiest actor for queries. */
     private static final double MOST_BUSY = 0.45;
 
     private static final double MOST_WRITES_PER_SECOND = 500_000;

@@ -29,7 +29,9 @@ public final class Hosts {
     private static final Logger LOG = LoggerFactory.getLogger(Hosts.class);
 
     private static final int GRACES_TO_BE_UNREACHABLE = 8;
-    private static final int MOST_NAMED_HOSTS = 8;
+
+    /** In a status. */
+    public static final int MOST_NAMED = 8;
 
     /** Whoever has parts at the hosts. */
     public interface Listener {
@@ -232,10 +234,10 @@ public final class Hosts {
         long now = env.nanos();
         for (HostLink link : links.values()) {
             if (link.delay.isMute(link.isAvoided() ? 2 : GRACES_TO_BE_UNREACHABLE, now)) {
-                if (status.getUnreachableHostsCount() < MOST_NAMED_HOSTS) {
+                if (status.getUnreachableHostsCount() < MOST_NAMED) {
                     status.addUnreachableHosts(link.toString());
                 }
-            } else if (link.isAvoided() && status.getSlowHostsCount() < MOST_NAMED_HOSTS) {
+            } else if (link.isAvoided() && status.getSlowHostsCount() < MOST_NAMED) {
                 status.addSlowHosts(link.toString());
             }
         }

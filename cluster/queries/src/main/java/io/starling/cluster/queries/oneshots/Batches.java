@@ -5,6 +5,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.timeline.Timeline;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** Admits, starts and answers a gateway's batches of queries. */
@@ -27,12 +29,15 @@ public final class Batches {
     private final Plans plans;
     private final OneShots singles;
     private final List<Batch> pending = new ArrayList<>();
-    private int queries;
+
+    /** In the batches of the whole gateway. */
+    private final AtomicLong queries;
 
     /** Looking for the largest reads all queries, so newcomers get one look in a turn. */
     private boolean lookedForRoom;
 
-    public Batches(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, OneShots singles) {
+    public Batches(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, OneShots singles, Commons commons) {
+        queries = commons.count(Commons.Count.QUERIES_IN_BATCHES);
         this.env = env;
         this.timeline = timeline;
         this.barrier = barrier;
@@ -135,10 +140,10 @@ public final class Batches {
                 .sum();
         makeRoomFor(bytes);
         pending.add(batch);
-        queries += batch.queries.size();
+        long underWay = queries.addAndGet(batch.queries.size());
         if (refusal.isPresent()) {
             fail(batch, refusal.get());
-        } else if (queries > MOST_QUERIES) {
+        } else if (underWay > MOST_QUERIES) {
             fail(
                     batch,
                     "The node's batches would have over " + MOST_QUERIES
@@ -153,7 +158,7 @@ public final class Batches {
     private void finish(Batch batch) {
         batch.queries.forEach(plans::close);
         batch.hold(-batch.heldBytes);
-        queries -= batch.queries.size();
+        queries.addAndGet(-batch.queries.size());
         pending.remove(batch);
     }
 

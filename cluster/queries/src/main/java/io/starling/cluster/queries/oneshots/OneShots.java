@@ -2,9 +2,10 @@ package io.starling.cluster.queries.oneshots;
 
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.limits.SharedRoom;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Plans;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -40,7 +42,8 @@ public final class OneShots implements Audience {
     private final Timeline timeline;
     private final ReadBarrier barrier;
     private final Plans plans;
-    private final QueryRoom room;
+    private final SharedRoom room;
+    private final AtomicLong pendingOfNode;
     private final FirstResultPace pace;
     private final Touched touched = new Touched();
     private final DoubleConsumer seconds;
@@ -53,12 +56,13 @@ public final class OneShots implements Audience {
     /** What the unsent answers take, with those of batches. */
     private long answerBytes;
 
-    public OneShots(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
+    public OneShots(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, Commons commons) {
         this.env = env;
         this.timeline = timeline;
         this.barrier = barrier;
         this.plans = plans;
-        room = new QueryRoom(env.room(), heapBytes / HEAP_PARTS);
+        room = commons.room(Commons.Room.ONE_SHOTS, env.room(), HEAP_PARTS);
+        pendingOfNode = commons.count(Commons.Count.ONE_SHOTS);
         pace = new FirstResultPace(env.nanos());
         seconds = env.meters().histogram("one_shot_seconds", "From a one-shot query's arrival to its answer.");
         failures = env.meters().counter("one_shots_refused_total", "One-shot queries that got no answer.");
@@ -73,9 +77,10 @@ public final class OneShots implements Audience {
         Optional<String> refusal = timeline.lease.refusal(env.nanos());
         long bytes = plans.moreBytesFor(request, null);
         pending.add(shot);
+        long underWay = pendingOfNode.incrementAndGet();
         if (refusal.isPresent()) {
             fail(shot, refusal.get());
-        } else if (pending.size() > MOST_PENDING) {
+        } else if (underWay > MOST_PENDING) {
             fail(shot, "The node has " + MOST_PENDING + " queries under way, which is its limit. Try again soon.");
         } else if (!room.fits(bytes)) {
             fail(shot, lackOfMemory());
@@ -141,7 +146,7 @@ public final class OneShots implements Audience {
     }
 
     @Override
-    public QueryRoom room() {
+    public SharedRoom room() {
         return room;
     }
 
@@ -214,7 +219,9 @@ public final class OneShots implements Audience {
     private boolean finish(OneShot shot) {
         plans.close(shot);
         hold(shot, -shot.heldBytes);
-        return pending.remove(shot);
+        boolean wasPending = pending.remove(shot);
+        pendingOfNode.addAndGet(wasPending ? -1 : 0);
+        return wasPending;
     }
 
     private void fail(OneShot shot, String reason) {

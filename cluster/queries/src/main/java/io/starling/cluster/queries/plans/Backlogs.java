@@ -1,7 +1,9 @@
 package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.memory.Share;
 import io.starling.cluster.parts.PartialEntries;
+import io.starling.cluster.queries.limits.Commons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -42,7 +44,7 @@ final class Backlogs {
 
     private final PartialEntries.Reader cursor = new PartialEntries.Reader();
     private final IntArrayList freeRows = new IntArrayList();
-    private final long mostBytes;
+    private final Share share;
     private long[] rows = {};
     private int rowsEnd;
     private byte[] log = {};
@@ -50,8 +52,12 @@ final class Backlogs {
     private int end;
     private long liveBytes;
 
-    Backlogs(long heapBytes) {
-        mostBytes = Math.max(LEAST_BYTES, Math.min(MOST_BYTES, heapBytes / HEAP_PARTS));
+    Backlogs(Commons commons) {
+        share = commons.share(Commons.Buffer.BACKLOGS, Math.min(MOST_BYTES, commons.heapBytes / HEAP_PARTS));
+    }
+
+    void settle() {
+        share.settle(liveBytes);
     }
 
     /** The array that all entries lie in, until the next is added. A plan's lie in the order in which they came. */
@@ -70,7 +76,7 @@ final class Backlogs {
         // A nearest query's k members must come together, whatever they take. An area can start again in pieces.
         boolean alone = plan.search.isNearest() && liveBytes == rows[plan.backlog + BYTES];
         boolean resetIsLess = !small && plan.merge != null && rows[plan.backlog + BYTES] > plan.merge.bytes();
-        return !small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes && !alone));
+        return !small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes() && !alone));
     }
 
     void add(Plan plan, long snapshot, PartialEntries.Reader entry) {
@@ -131,6 +137,10 @@ final class Backlogs {
         }
     }
 
+    private long mostBytes() {
+        return Math.max(LEAST_BYTES, share.mostBytes());
+    }
+
     private int newRow() {
         if (!freeRows.isEmpty()) {
             return freeRows.popInt();
@@ -170,7 +180,7 @@ final class Backlogs {
         byte[] old = log;
         long neededBytes = liveBytes + moreBytes;
         long leastBytes = Math.max(
-                neededBytes + Math.min(neededBytes, mostBytes / 2 + neededBytes / 8),
+                neededBytes + Math.min(neededBytes, mostBytes() / 2 + neededBytes / 8),
                 Math.min(USUAL_LOG_BYTES, 2L * old.length));
         log = spare.length >= leastBytes ? spare : new byte[Math.toIntExact(leastBytes)];
         spare = old.length <= USUAL_LOG_BYTES ? old : new byte[0];

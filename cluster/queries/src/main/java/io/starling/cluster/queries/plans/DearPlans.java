@@ -30,7 +30,6 @@ final class DearPlans {
     private static final double LOAD_PER_SAMPLE = LEAST_NAMED_LOAD / 4;
 
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final int MOST_NAMED = 5;
 
     /** A part's id, and the share of the gateway's thread that its changes take. */
     record Cost(long part, double load) {}
@@ -64,7 +63,7 @@ final class DearPlans {
     private void note(Plan plan, Note note) {
         if (!plan.once) {
             notes.merge(plan, note, (old, next) -> old.load > 2 * next.load ? old : next);
-            if (notes.size() > MOST_NAMED) {
+            if (notes.size() > Plans.MOST_NAMED) {
                 notes.remove(Collections.min(notes.keySet(), byLoad()));
             }
         }

@@ -2,6 +2,7 @@ package io.starling.cluster.queries.plans;
 
 import io.starling.cluster.parts.PartialEntries;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Lets the audiences take turns at their areas' first results. All together get no more than the quickest may have
@@ -11,10 +12,16 @@ final class FirstResults {
     private final PartTable table;
     private final Parts parts;
     private final ObjectLinkedOpenHashSet<Audience> waiting = new ObjectLinkedOpenHashSet<>();
+
+    /** How many of the gateway's actors ask for first results. They share its link, and so its pace. */
+    private final AtomicLong askers;
+
+    private boolean asking;
     private long creditBytes;
     private long creditNanos;
 
-    FirstResults(PartTable table, Parts parts, long nowNanos) {
+    FirstResults(PartTable table, Parts parts, AtomicLong askers, long nowNanos) {
+        this.askers = askers;
         this.table = table;
         this.parts = parts;
         creditNanos = nowNanos;
@@ -55,13 +62,16 @@ final class FirstResults {
     /** Asks for as much as is due at this cut. */
     void serve(long nowNanos) {
         if (waiting.isEmpty()) {
+            setAsking(false);
             return;
         }
         long bytesPerSecond = 0;
         for (Audience audience : waiting) {
             bytesPerSecond = Math.max(bytesPerSecond, audience.firstBytesPerSecond());
         }
-        creditBytes = FirstResultPace.refill(creditBytes, bytesPerSecond, nowNanos - creditNanos);
+        setAsking(bytesPerSecond > 0);
+        creditBytes =
+                FirstResultPace.refill(creditBytes, bytesPerSecond / Math.max(1, askers.get()), nowNanos - creditNanos);
         creditNanos = nowNanos;
         for (int turns = waiting.size(); turns > 0 && (creditBytes > 0 || bytesPerSecond == 0); turns--) {
             Audience audience = waiting.removeFirst();
@@ -71,6 +81,13 @@ final class FirstResults {
                 waiting.add(audience);
             }
             creditBytes -= pace.requestedBytes() - before;
+        }
+    }
+
+    private void setAsking(boolean next) {
+        if (next != asking) {
+            asking = next;
+            askers.addAndGet(next ? 1 : -1);
         }
     }
 }

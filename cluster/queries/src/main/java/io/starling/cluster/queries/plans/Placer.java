@@ -9,6 +9,7 @@ import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.RegionMap;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.timeline.Timeline;
 import java.util.EnumMap;
 import java.util.List;
@@ -39,14 +40,15 @@ final class Placer {
     private final Map<Upset, DoubleConsumer> upsets = new EnumMap<>(Upset.class);
     private final Parts.Router router = this::routeFor;
 
-    Placer(Env env, Hosts hosts, Timeline timeline, long heapBytes) {
-        backlogs = new Backlogs(heapBytes);
+    Placer(Env env, Hosts hosts, Timeline timeline, Commons commons) {
+        backlogs = new Backlogs(commons);
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
-        scouts = new Scouts(env, this, heapBytes);
+        scouts = new Scouts(env, this, commons);
         parts = new Parts(env, table);
-        firstResults = new FirstResults(table, parts, env.nanos());
+        firstResults =
+                new FirstResults(table, parts, commons.count(Commons.Count.ASKERS_OF_FIRST_RESULTS), env.nanos());
         replans = env.meters().counter("replans_total", "Plans placed again: to widen, narrow, move or recover them.");
         for (Upset upset : Upset.values()) {
             upsets.put(upset, upset.counter(env.meters()));

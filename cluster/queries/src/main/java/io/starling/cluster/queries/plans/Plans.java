@@ -12,6 +12,7 @@ import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's plans, as their readers and their hosts see them. */
 public final class Plans implements Hosts.Listener {
+    /** A status names so many of the dearest. */
+    public static final int MOST_NAMED = 5;
+
     /** A search that takes more is charged for all its parts before it is let in. */
     private static final long LONG_SEARCH_BYTES = 4096;
 
@@ -49,11 +53,11 @@ public final class Plans implements Hosts.Listener {
     private final List<Notice> notices = new ArrayList<>();
     private int serial;
 
-    public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline, long heapBytes) {
+    public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline, Commons commons) {
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
-        placer = new Placer(env, hosts, timeline, heapBytes);
+        placer = new Placer(env, hosts, timeline, commons);
         table = placer.table;
         migration = new Migration(env, hosts, placer);
         publisher = new Publisher(placer, reach, migration::mayNarrow);
@@ -183,6 +187,7 @@ public final class Plans implements Hosts.Listener {
     /** Called in each turn, once its results have been delivered. */
     public void renewBudget() {
         placer.queue.renewBudget();
+        placer.backlogs.settle();
     }
 
     /** Called after the hosts have been judged. */

@@ -5,6 +5,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.hosts.RegionMap;
 import io.starling.cluster.queries.hosts.Twins;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -53,10 +54,10 @@ final class Scouts implements Audience {
     private long partsForTags;
     private long lastSketchBytes;
 
-    Scouts(Env env, Placer placer, long heapBytes) {
+    Scouts(Env env, Placer placer, Commons commons) {
         this.env = env;
         this.placer = placer;
-        room = new QueryRoom(env.room(), heapBytes / HEAP_PARTS);
+        room = commons.room(Commons.Room.SCOUTS, env.room(), HEAP_PARTS);
         pace = new FirstResultPace(env.nanos());
     }
 

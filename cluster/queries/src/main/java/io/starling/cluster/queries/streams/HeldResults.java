@@ -6,6 +6,7 @@ import io.starling.api.PackedResults;
 import io.starling.api.v1.WatchFrame;
 import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.changes.Unpacker;
+import io.starling.cluster.memory.Share;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,14 +34,18 @@ final class HeldResults {
         private final Unpacker unpacker = new Unpacker();
         private final ChangeReader reader = new ChangeReader();
         private final ChangeBuffer leavers = new ChangeBuffer();
-        private final long mostHeldBytes;
+        private final Share share;
         private long heldBytes;
 
         /** The streams that hold any results. */
         private int holders;
 
-        Spares(long mostHeldBytes) {
-            this.mostHeldBytes = mostHeldBytes;
+        Spares(Share share) {
+            this.share = share;
+        }
+
+        void settle() {
+            share.settle(heldBytes);
         }
 
         ProtoBuffer take() {
@@ -93,11 +98,11 @@ final class HeldResults {
 
     /** Whether all streams together hold their limit, and this one at least its share of that. */
     boolean isFull() {
-        return holdsShareOf(spares.mostHeldBytes);
+        return holdsShareOf(spares.share.mostBytes());
     }
 
     boolean isHalfFull() {
-        return holdsShareOf(spares.mostHeldBytes / 2);
+        return holdsShareOf(spares.share.mostBytes() / 2);
     }
 
     void clear() {

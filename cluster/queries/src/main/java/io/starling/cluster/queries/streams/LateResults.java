@@ -6,6 +6,7 @@ import io.starling.api.v1.Progress;
 import io.starling.cluster.changes.NetChange;
 import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.changes.ProtoBuffer;
+import io.starling.cluster.memory.Share;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,11 +21,15 @@ final class LateResults implements HeldResults.Sink {
     /** What a gateway's slow streams share. It is apart from all that the others use, so they never go short for it. */
     static final class Shared {
         private final OwedChange.Folder folder = new OwedChange.Folder();
-        private final long mostBytes;
+        private final Share share;
         private long bytes;
 
-        Shared(long mostBytes) {
-            this.mostBytes = mostBytes;
+        Shared(Share share) {
+            this.share = share;
+        }
+
+        void settle() {
+            share.settle(bytes);
         }
     }
 
@@ -68,7 +73,7 @@ final class LateResults implements HeldResults.Sink {
     }
 
     boolean isFull() {
-        return shared.bytes > shared.mostBytes;
+        return shared.bytes > shared.share.mostBytes();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
@@ -27,7 +28,7 @@ import java.util.function.DoubleConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A gateway's streams, which take turns to have their operations applied and each get progress in time. */
+/** An actor's streams, which take turns to have their operations applied and each get progress in time. */
 public final class Streams {
     private static final Logger LOG = LoggerFactory.getLogger(Streams.class);
 
@@ -68,21 +69,28 @@ public final class Streams {
 
     private final ArrayDeque<WatchStream> ready = new ArrayDeque<>();
     private final ArrayDeque<WatchStream> closing = new ArrayDeque<>();
-    private final AtomicLong operationBytes = new AtomicLong();
+    private final AtomicLong streamsOfNode;
+    private final AtomicLong operationBytes;
     private final long mostOperationBytes;
     private final DoubleConsumer freshnessSeconds;
 
-    public Streams(Env env, Mailbox mailbox, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
+    public Streams(Env env, Mailbox mailbox, Timeline timeline, ReadBarrier barrier, Plans plans, Commons commons) {
         this.env = env;
         this.mailbox = mailbox;
         this.plans = plans;
         searches = plans.searches;
         this.timeline = timeline;
         this.barrier = barrier;
-        watches = new Watches(plans, new QueryRoom(env.room(), heapBytes / HEAP_PARTS_FOR_QUERIES));
-        spares = new HeldResults.Spares(heapBytes / HEAP_PARTS_FOR_HELD_RESULTS);
-        lateShared = new LateResults.Shared(heapBytes / HEAP_PARTS_FOR_HELD_RESULTS);
-        mostOperationBytes = heapBytes / HEAP_PARTS_FOR_OPERATIONS;
+        watches = new Watches(
+                plans,
+                commons.room(Commons.Room.STANDING_QUERIES, env.room(), HEAP_PARTS_FOR_QUERIES),
+                commons.count(Commons.Count.STANDING_QUERIES));
+        long resultBytes = commons.heapBytes / HEAP_PARTS_FOR_HELD_RESULTS;
+        spares = new HeldResults.Spares(commons.share(Commons.Buffer.HELD_RESULTS, resultBytes));
+        lateShared = new LateResults.Shared(commons.share(Commons.Buffer.LATE_RESULTS, resultBytes));
+        streamsOfNode = commons.count(Commons.Count.STREAMS);
+        operationBytes = commons.count(Commons.Count.OPERATION_BYTES);
+        mostOperationBytes = commons.heapBytes / HEAP_PARTS_FOR_OPERATIONS;
         freshnessSeconds = env.meters()
                 .histogram(
                         "freshness_seconds",
@@ -114,6 +122,8 @@ public final class Streams {
 
     /** Applies some operations and releases some queries of closed streams. Returns whether more can be done now. */
     public boolean turn() {
+        spares.settle();
+        lateShared.settle();
         int left = WORK_PER_TURN;
         while (left > 0 && !closing.isEmpty()) {
             StandingQuery query = closing.getFirst().takeAny();
@@ -158,7 +168,7 @@ public final class Streams {
     public void sendAll() {
         plans.publishAll();
         long now = env.nanos();
-        long paceNanos = Math.min(HEARTBEAT_NANOS, open.size() * PROGRESS_NANOS_PER_STREAM);
+        long paceNanos = Math.min(HEARTBEAT_NANOS, streamsOfNode.get() * PROGRESS_NANOS_PER_STREAM);
         for (WatchStream stream : open) {
             if (now - stream.progressNanos < paceNanos) {
                 break;
@@ -230,6 +240,7 @@ public final class Streams {
                 timeline,
                 nowNanos);
         open.addAndMoveToFirst(stream);
+        streamsOfNode.incrementAndGet();
         waiting.add(stream);
         return stream;
     }
@@ -257,6 +268,7 @@ public final class Streams {
             stream.operations.clear();
             stream.outlet.close();
             open.remove(stream);
+            streamsOfNode.decrementAndGet();
             waiting.remove(stream);
             closing.add(stream);
         }

@@ -6,6 +6,7 @@ import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.spaces.Account;
 import io.starling.model.Limits;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, replaces and ends the standing queries of all streams, within the node's limits. */
@@ -18,9 +19,11 @@ final class Watches {
     final QueryRoom room;
 
     private final Plans plans;
+    private final AtomicLong queriesOfNode;
     private int queries;
 
-    Watches(Plans plans, QueryRoom room) {
+    Watches(Plans plans, QueryRoom room, AtomicLong queriesOfNode) {
+        this.queriesOfNode = queriesOfNode;
         this.plans = plans;
         this.room = room;
     }
@@ -47,6 +50,7 @@ final class Watches {
                 query = stream.add(op.name(), request);
                 room.charge(bytesOf(query));
                 queries++;
+                queriesOfNode.incrementAndGet();
                 stream.inbox.account.countQueries(1);
             }
             query.version = op.number();
@@ -74,6 +78,7 @@ final class Watches {
         plans.close(query);
         room.charge(-bytesOf(query));
         queries--;
+        queriesOfNode.decrementAndGet();
         query.stream.inbox.account.countQueries(-1);
     }
 
@@ -93,7 +98,7 @@ final class Watches {
         if (!overLimit.isEmpty()) {
             return overLimit;
         }
-        if (present == null && queries >= MOST_QUERIES) {
+        if (present == null && queriesOfNode.get() >= MOST_QUERIES) {
             return "The node has reached its limit of " + MOST_QUERIES + " watches. Use another node.";
         }
         return room.fits(plans.moreBytesFor(request, present)) ? "" : lackOfMemory();

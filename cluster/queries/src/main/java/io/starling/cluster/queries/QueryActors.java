@@ -1,0 +1,102 @@
+package io.starling.cluster.queries;
+
+import io.starling.api.v1.Query;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.env.Spawner;
+import io.starling.cluster.events.FenceReads;
+import io.starling.cluster.memory.QueryRoom;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
+import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.relay.Relayed;
+import io.starling.cluster.spaces.Account;
+import io.starling.cluster.spaces.Accounts;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A gateway's actors for queries, as one port. Each has its own streams, plans and sessions with the hosts, and gets its
+ * own copy of every cut, view and warning: see {@link Address#reachesAllQueries}.
+ */
+public final class QueryActors implements QueryPort {
+    private final List<QueryGateway> actors;
+    private final Account ofDefault;
+    private final Dealer dealer;
+
+    /** Only for its clock and its level. */
+    private final Env env;
+
+    /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
+    public QueryActors(Spawner spawner, int count, long heapBytes, Accounts spaces) {
+        var reports = new GatewayReports(count);
+        actors = Commons.among(count, heapBytes).stream()
+                .map(commons -> Relayed.spawn(
+                        spawner,
+                        Address.slotOfQueries(commons.actor),
+                        own -> new QueryGateway(own, commons, reports, spaces)))
+                .toList();
+        ofDefault = spaces.ofDefault;
+        env = first().env;
+        dealer = new Dealer(count, reports::queriesOf, env.nanos());
+    }
+
+    /** How many a node with these cores runs. They share a thread until they need more, so spare ones cost little. */
+    public static int countFor(int cores) {
+        return Math.max(1, Math.min(Address.MOST_QUERY_ACTORS, 2 * cores / 3));
+    }
+
+    @Override
+    public void query(Query query, Reply<Answers> reply) {
+        forOneShots(1).query(query, reply);
+    }
+
+    @Override
+    public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
+        forOneShots(queries.size()).queryAll(queries, reply);
+    }
+
+    @Override
+    public Stream open(Subscriber subscriber) {
+        return open(ofDefault, subscriber);
+    }
+
+    public Stream open(Account account, Subscriber subscriber) {
+        return (hasChoice() ? actors.get(dealer.forStream(env.nanos())) : first()).open(account, subscriber);
+    }
+
+    @Override
+    public Optional<Unready> unready() {
+        return first().unready();
+    }
+
+    public FenceReads fences() {
+        return first().fences();
+    }
+
+    /** While the room is full, only the actor that holds most of it can end a large call for a small one. */
+    private QueryGateway forOneShots(int queries) {
+        if (!hasChoice()) {
+            return first();
+        }
+        return first().roomForOneShots().fits(QueryRoom.LARGE_BYTES)
+                ? actors.get(dealer.forOneShots(queries, env.nanos()))
+                : Collections.max(
+                        actors,
+                        Comparator.comparingLong(each -> each.roomForOneShots().ownBytes()));
+    }
+
+    /** An earlier release's hosts know a gateway by its node, and would take two actors for one. */
+    private boolean hasChoice() {
+        return actors.size() > 1 && env.level().current() >= Level.SEVEN;
+    }
+
+    private QueryGateway first() {
+        return actors.get(0);
+    }
+}

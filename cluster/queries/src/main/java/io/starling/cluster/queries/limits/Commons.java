@@ -1,0 +1,83 @@
+package io.starling.cluster.queries.limits;
+
+import io.starling.cluster.env.NodeRoom;
+import io.starling.cluster.memory.Share;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+
+/** One actor's way to what it shares with the gateway's others. All must name the same limit for the same use. */
+public final class Commons {
+    /** What is let in only while it fits. */
+    public enum Room {
+        STANDING_QUERIES,
+        ONE_SHOTS,
+        SCOUTS
+    }
+
+    /** What is counted one by one. */
+    public enum Count {
+        STREAMS,
+        STANDING_QUERIES,
+        OPERATION_BYTES,
+        ONE_SHOTS,
+        QUERIES_IN_BATCHES,
+        ASKERS_OF_FIRST_RESULTS
+    }
+
+    /** What fills and empties too often for that. */
+    public enum Buffer {
+        HELD_RESULTS,
+        LATE_RESULTS,
+        BACKLOGS,
+        SIGHTINGS
+    }
+
+    private static final class Accounts {
+        final Map<Room, SharedRoom.Family> rooms = new ConcurrentHashMap<>();
+        final Map<Count, AtomicLong> counts = new ConcurrentHashMap<>();
+        final Map<Buffer, AtomicLongArray> buffers = new ConcurrentHashMap<>();
+    }
+
+    /** Which of the gateway's actors this is, from 0. */
+    public final int actor;
+
+    /** The most that the node's heap can hold, of which queries get shares. */
+    public final long heapBytes;
+
+    private final int actors;
+    private final Accounts accounts;
+
+    private Commons(int actor, int actors, long heapBytes, Accounts accounts) {
+        this.actor = actor;
+        this.actors = actors;
+        this.heapBytes = heapBytes;
+        this.accounts = accounts;
+    }
+
+    /** Returns one for each actor. */
+    public static List<Commons> among(int actors, long heapBytes) {
+        var accounts = new Accounts();
+        return IntStream.range(0, actors)
+                .mapToObj(actor -> new Commons(actor, actors, heapBytes, accounts))
+                .toList();
+    }
+
+    public SharedRoom room(Room use, NodeRoom node, int heapParts) {
+        return accounts.rooms
+                .computeIfAbsent(use, first -> new SharedRoom.Family(node, heapBytes / heapParts))
+                .join();
+    }
+
+    public AtomicLong count(Count use) {
+        return accounts.counts.computeIfAbsent(use, first -> new AtomicLong());
+    }
+
+    public Share share(Buffer use, long limitBytes) {
+        return new Share(
+                accounts.buffers.computeIfAbsent(use, first -> new AtomicLongArray(actors)), actor, limitBytes);
+    }
+}
