@@ -11,13 +11,16 @@ Kafka does not say whether a topic ever grew, and no span of time shows that the
 
 ## The rule
 
-Without the word, a process gives out a record only after it has asked for the confirmed ends of all partitions, later than that record was there, and has checked every key below them (`KeyScout`).
+Without the word, a process gives out a record only after it has asked for the ends of all partitions' logs, later than that record was there, and has checked every key below them (`KeyScout`).
 One partitioner then explains the record and all earlier unapplied ones, so those of its key lie in its own partition, ahead of it. That is the orderly sender of [730](730-ingest-stops-when-a-topic-grows.md).
 
 It does not matter whether a partitioner fits by chance, since a key that is always in one place is always in order. So the assumption of "more than a handful of keys" is gone too.
 What stays is 730's own: an object's records reach Kafka in the order of their versions.
 
 The ends and the records behind them are asked for on the links, and in the round trip, of the question about added partitions.
+
+The first version took the ends that all in-sync replicas have. The independent reading of this fix, by a model, saw that a producer with `acks=1` is confirmed beyond those.
+So the ends are the leaders' own, and the process waits until it can read that far. The sort on the operator's word had the same hole, and takes those ends too.
 
 ## Options that lost
 
@@ -34,7 +37,7 @@ None was built.
 Only a group that has never had the word pays, and only in topics with several partitions.
 
 - Each process fetches the whole topic besides its own partitions, so N processes fetch it N + 1 times. It hashes those keys, and parses no value unless a key is out of place.
-- An offline partition holds up the others. Results were stale then anyway.
+- An offline partition, or one whose follower lags, holds up the others. Results were stale then anyway.
 
 ## Tests
 

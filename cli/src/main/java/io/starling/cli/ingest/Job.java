@@ -98,7 +98,7 @@ public final class Job {
                 detour = leaders.detour();
                 KafkaOptions route = detour == null ? kafka : kafka.through(detour.brokers());
                 try (Topics topics = route.topics()) {
-                    Widths widths = settle(route, topics);
+                    Widths widths = settle(route, topics, links);
                     done = widths != null && readInGroup(route, topics, links, widths, vouching, enough);
                 } catch (Widths.Outgrown | CancellationException changed) {
                     LOG.log(Level.FINE, "The topics are settled anew", changed);
@@ -120,12 +120,12 @@ public final class Job {
     }
 
     /** Gives null if the brokers do not answer. A process that is refused here has taken no partition from others. */
-    private @Nullable Widths settle(KafkaOptions route, Topics topics) throws IOException {
+    private @Nullable Widths settle(KafkaOptions route, Topics topics, BrokerLinks links) throws IOException {
         var settling = new Settling(
                 topics,
                 new StoredOffsets(topics, bookmarks, destination),
                 () -> partitions(topics, new Lag()),
-                new Stretches(route.loneConsumers(found.brokers()), topics, this::heed),
+                new Stretches(route.loneConsumers(found.brokers()), new LogEnds(links, leaders)::now, this::heed),
                 kafka.isolationLevel(),
                 this::applyAll);
         try {

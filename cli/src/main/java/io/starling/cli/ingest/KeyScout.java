@@ -3,7 +3,6 @@ package io.starling.cli.ingest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
@@ -30,6 +30,9 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * record of an object may lie in any, and nothing else shows it. One thread uses it.
  */
 final class KeyScout implements GrowthCheck.Scout {
+    /** A record can be read only once the followers have it. */
+    private static final int FOLLOWERS_PAUSE_MS = 2;
+
     /** @param epoch that of the last batch, by which a leader tells whether its log was cut short since */
     private record Place(KeyPlaces keys, long offset, Optional<Integer> epoch) {}
 
@@ -58,36 +61,28 @@ final class KeyScout implements GrowthCheck.Scout {
     @Override
     public Runnable setOut(Set<TopicPartition> existing) {
         Map<TopicPartition, Place> from = Map.copyOf(Maps.filterKeys(places, existing::contains));
-        Map<TopicPartition, Long> ends = new HashMap<>();
-        leaders.byLeader(from::containsKey).forEach((leader, terms) -> {
-            links.ask(leader, LogEnds.toConfirmedEnds(terms), answer -> takeEnds(answer, ends));
-            links.listen(0);
-            links.ask(leader, toFetch(terms), answer -> takeRecords(from, terms, answer));
-            links.listen(0);
-        });
-        return () -> readTo(from.keySet(), ends);
+        if (from.isEmpty()) {
+            return () -> {};
+        }
+        Supplier<Map<TopicPartition, Long>> ends = new LogEnds(links, leaders).begin(from.keySet());
+        leaders.byLeader(from::containsKey)
+                .forEach((leader, terms) ->
+                        links.ask(leader, toFetch(terms), answer -> takeRecords(from, terms, answer)));
+        links.listen(0);
+        return () -> readTo(ends.get());
     }
 
-    private void readTo(Set<TopicPartition> wanted, Map<TopicPartition, Long> ends) {
+    private void readTo(Map<TopicPartition, Long> ends) {
         long deadline = System.nanoTime() + MILLISECONDS.toNanos(Topics.PATIENCE_MS);
-        Set<TopicPartition> endless = Sets.difference(wanted, ends.keySet());
-        if (!endless.isEmpty()) {
-            links.askAll(
-                    leaders.byLeader(endless::contains),
-                    any -> true,
-                    LogEnds::toConfirmedEnds,
-                    (terms, answer) -> takeEnds(answer, ends));
-        }
-        if (!endless.isEmpty()) {
-            throw unread(endless);
-        }
         readFetched();
         Map<TopicPartition, Place> behind =
                 Maps.filterEntries(places, each -> each.getValue().offset < ends.getOrDefault(each.getKey(), 0L));
         for (boolean moving = true; !behind.isEmpty(); moving = readFetched()) {
-            if (!moving || System.nanoTime() - deadline > 0) {
-                throw unread(behind.keySet());
+            if (System.nanoTime() - deadline > 0) {
+                throw links.backOff("The keys of " + behind.keySet()
+                        + " are not all read. All records wait for those, until --partitions has been given once");
             }
+            links.listen(moving ? 0 : FOLLOWERS_PAUSE_MS);
             Map<TopicPartition, Place> from = Map.copyOf(behind);
             links.askAll(
                     leaders.byLeader(from::containsKey),
@@ -95,15 +90,6 @@ final class KeyScout implements GrowthCheck.Scout {
                     this::toFetch,
                     (terms, answer) -> takeRecords(from, terms, answer));
         }
-    }
-
-    private RuntimeException unread(Set<TopicPartition> partitions) {
-        return links.backOff("The keys of " + partitions
-                + " are not all read. All records wait for those, until --partitions has been given once");
-    }
-
-    private static void takeEnds(AbstractResponse answer, Map<TopicPartition, Long> ends) {
-        LogEnds.toEnds(answer).forEach((partition, end) -> ends.putIfAbsent(partition, end.offset()));
     }
 
     private FetchRequest.Builder toFetch(Map<TopicPartition, Term> terms) {

@@ -1,11 +1,14 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.Sets;
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -19,6 +22,11 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
  * follower or behind an open transaction. One thread uses it.
  */
 final class LogEnds {
+    /** Asks now, and throws a {@code RetriableException} unless all of these get an answer. */
+    interface Source {
+        Map<TopicPartition, Long> of(Set<TopicPartition> partitions);
+    }
+
     private final BrokerLinks links;
     private final Leaders leaders;
 
@@ -37,24 +45,39 @@ final class LogEnds {
                         answer -> lag.onEnds(toEnds(answer), askedNanos, System.nanoTime())));
     }
 
+    /** A producer with {@code acks=1} has its records confirmed up to these, before a follower has them. */
+    Map<TopicPartition, Long> now(Set<TopicPartition> partitions) {
+        return begin(partitions).get();
+    }
+
+    /** The same, but the caller may ask other questions before it takes the answer. */
+    Supplier<Map<TopicPartition, Long>> begin(Set<TopicPartition> partitions) {
+        Map<TopicPartition, Long> ends = new HashMap<>();
+        Consumer<AbstractResponse> take =
+                answer -> toEnds(answer).forEach((partition, end) -> ends.putIfAbsent(partition, end.offset()));
+        leaders.byLeader(partitions::contains).forEach((leader, terms) -> links.ask(leader, toQuestion(terms), take));
+        links.listen(0);
+        return () -> {
+            Set<TopicPartition> lacking = Sets.difference(partitions, ends.keySet());
+            if (!lacking.isEmpty()) {
+                links.askAll(
+                        leaders.byLeader(lacking::contains),
+                        any -> true,
+                        LogEnds::toQuestion,
+                        (terms, answer) -> take.accept(answer));
+            }
+            if (!lacking.isEmpty()) {
+                throw links.backOff("The leaders of " + lacking + " do not say where their logs end");
+            }
+            return Map.copyOf(ends);
+        };
+    }
+
     /**
      * A consumer's id would get the end of what all in-sync replicas have. This one needs no other right. A follower would
      * answer it too, which the epoch rules out.
      */
     private static ListOffsetsRequest.Builder toQuestion(Map<TopicPartition, Term> terms) {
-        return toEndsOf(
-                terms,
-                ListOffsetsRequest.Builder.forReplica(
-                        ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID));
-    }
-
-    /** Asks for the offsets after all that Kafka has confirmed to producers. A new leader that is unsure gives none. */
-    static ListOffsetsRequest.Builder toConfirmedEnds(Map<TopicPartition, Term> terms) {
-        return toEndsOf(terms, ListOffsetsRequest.Builder.forConsumer(false, IsolationLevel.READ_UNCOMMITTED));
-    }
-
-    private static ListOffsetsRequest.Builder toEndsOf(
-            Map<TopicPartition, Term> terms, ListOffsetsRequest.Builder question) {
         Map<TopicPartition, ListOffsetsPartition> wanted = new HashMap<>();
         terms.forEach((partition, term) -> wanted.put(
                 partition,
@@ -62,11 +85,13 @@ final class LogEnds {
                         .setPartitionIndex(partition.partition())
                         .setCurrentLeaderEpoch(term.epoch())
                         .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP)));
-        return question.setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted))
+        return ListOffsetsRequest.Builder.forReplica(
+                        ApiKeys.LIST_OFFSETS.latestVersion(false), ListOffsetsRequest.DEBUGGING_REPLICA_ID)
+                .setTargetTimes(ListOffsetsRequest.toListOffsetsTopics(wanted))
                 .setTimeoutMs(Topics.PATIENCE_MS);
     }
 
-    static Map<TopicPartition, ListOffsetsResultInfo> toEnds(AbstractResponse answer) {
+    private static Map<TopicPartition, ListOffsetsResultInfo> toEnds(AbstractResponse answer) {
         Map<TopicPartition, ListOffsetsResultInfo> ends = new HashMap<>();
         for (var topic : ((ListOffsetsResponse) answer).topics()) {
             for (var each : topic.partitions()) {

@@ -98,7 +98,7 @@ final class Settling {
     /** The {@link KeyScout} goes on from where this ends. */
     private KeyPlaces checkKeys(Layout layout, String topic, int recent) throws IOException {
         Map<TopicPartition, Long> from = startsOf(layout, topic);
-        Map<TopicPartition, Long> ends = topics.replicatedEnds(from.keySet());
+        Map<TopicPartition, Long> ends = stretches.logEnds.of(from.keySet());
         ends.forEach((partition, end) -> from.merge(partition, end - recent, Math::min));
         topics.offsets(from.keySet(), OffsetSpec.earliest())
                 .forEach((partition, oldest) -> from.merge(partition, oldest, Math::max));
@@ -118,7 +118,7 @@ final class Settling {
     private void applyInOrder(Layout layout, String topic, Widths widths) throws IOException {
         LOG.info("Sorting the unread records of " + topic + ", to apply those of each object in order.");
         Map<TopicPartition, Long> from = startsOf(layout, topic);
-        Map<TopicPartition, Long> ends = topics.replicatedEnds(from.keySet());
+        Map<TopicPartition, Long> ends = stretches.logEnds.of(from.keySet());
         try (var sorted = new SortedWrites()) {
             stretches.visit(from, ends, isolation, record -> {
                 try {

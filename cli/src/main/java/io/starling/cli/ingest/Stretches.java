@@ -26,13 +26,13 @@ final class Stretches {
     private static final Duration POLL = Duration.ofMillis(200);
 
     private final Consumers consumers;
-    private final Topics topics;
+    final LogEnds.Source logEnds;
     private final Runnable heed;
 
     /** @param heed runs before each poll, and throws if the reading must end */
-    Stretches(Consumers consumers, Topics topics, Runnable heed) {
+    Stretches(Consumers consumers, LogEnds.Source logEnds, Runnable heed) {
         this.consumers = consumers;
-        this.topics = topics;
+        this.logEnds = logEnds;
         this.heed = heed;
     }
 
@@ -64,7 +64,7 @@ final class Stretches {
                             .forEach(visitor);
                 }
                 if (records.isEmpty()) { // A log may have been cut short.
-                    topics.replicatedEnds(Set.copyOf(open.keySet()))
+                    logEnds.of(Set.copyOf(open.keySet()))
                             .forEach((partition, end) -> open.merge(partition, end, Math::min));
                 }
                 List<TopicPartition> read =

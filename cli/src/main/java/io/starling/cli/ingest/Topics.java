@@ -111,12 +111,6 @@ class Topics implements AutoCloseable {
         return partitions.isEmpty() ? Map.of() : list(partitions, OffsetSpec.latest(), isolation);
     }
 
-    /** The offsets after all that Kafka has confirmed to producers, whose transactions may be open. */
-    Map<TopicPartition, Long> replicatedEnds(Set<TopicPartition> partitions) {
-        return Map.copyOf(Maps.transformValues(
-                list(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED), ListOffsetsResultInfo::offset));
-    }
-
     private Map<TopicPartition, ListOffsetsResultInfo> list(
             Set<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();

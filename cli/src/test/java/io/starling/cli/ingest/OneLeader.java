@@ -23,6 +23,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
 /** A broker that leads all of one topic, and answers at once. A fetch gets one record of each partition. */
@@ -31,6 +32,10 @@ final class OneLeader extends BrokerLinks {
 
     final Leaders leaders = new Leaders(new Lag());
     final Set<TopicPartition> offline = new HashSet<>();
+
+    /** By partition, for how many more fetches its followers lack all its records. */
+    final Map<TopicPartition, Integer> unreplicated = new HashMap<>();
+
     private final Map<TopicPartition, List<SimpleRecord>> logs = new HashMap<>();
 
     OneLeader(Set<TopicPartition> partitions) {
@@ -52,7 +57,8 @@ final class OneLeader extends BrokerLinks {
 
     @Override
     boolean ask(Node broker, AbstractRequest.Builder<?> question, Consumer<AbstractResponse> onAnswer) {
-        onAnswer.accept(question.build() instanceof FetchRequest fetch ? toRecords(fetch) : toEnds());
+        AbstractRequest built = question.build();
+        onAnswer.accept(built instanceof FetchRequest fetch ? toRecords(fetch) : toEnds((ListOffsetsRequest) built));
         return true;
     }
 
@@ -63,7 +69,8 @@ final class OneLeader extends BrokerLinks {
             var data = new FetchResponseData.PartitionData().setPartitionIndex(partition.partition());
             if (from.fetchOffset > log.size()) {
                 data.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
-            } else if (from.fetchOffset < log.size()) {
+            } else if (unreplicated.merge(partition.topicPartition(), -1, Integer::sum) < 0
+                    && from.fetchOffset < log.size()) {
                 data.setRecords(
                         MemoryRecords.withRecords(from.fetchOffset, Compression.NONE, log.get((int) from.fetchOffset)));
             }
@@ -72,13 +79,14 @@ final class OneLeader extends BrokerLinks {
         return FetchResponse.of(new FetchResponseData().setResponses(List.of(topic)));
     }
 
-    private ListOffsetsResponse toEnds() {
+    private ListOffsetsResponse toEnds(ListOffsetsRequest question) {
+        boolean ofConsumer = question.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID;
         var topic = new ListOffsetsResponseData.ListOffsetsTopicResponse().setName("fixes");
         logs.forEach((partition, log) -> topic.partitions()
                 .add(new ListOffsetsResponseData.ListOffsetsPartitionResponse()
                         .setPartitionIndex(partition.partition())
                         .setErrorCode((offline.contains(partition) ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
-                        .setOffset(log.size())));
+                        .setOffset(ofConsumer && unreplicated.getOrDefault(partition, 0) > 0 ? 0 : log.size())));
         return new ListOffsetsResponse(new ListOffsetsResponseData().setTopics(List.of(topic)));
     }
 }

@@ -122,6 +122,17 @@ class ReaderTest {
         assertThat(consumer.committed(Set.of(GIVEN_UP)).get(GIVEN_UP).offset()).isZero();
     }
 
+    @Test
+    void norIfOnlyItsLeaderHasTheEarlierOneYet() throws Exception {
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var reader = placedWithoutTheWord(consumer, 0);
+        removal(KEPT, 1);
+        leader.unreplicated.put(KEPT, 3);
+        consumer.addRecord(removal(GIVEN_UP, 2));
+
+        assertThatThrownBy(() -> reader.poll(Duration.ZERO)).isInstanceOf(Widths.Outgrown.class);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void withoutTheWordARecordInItsPlaceWaitsOnlyForKeysThatCannotBeRead(boolean anotherIsOffline) throws Exception {

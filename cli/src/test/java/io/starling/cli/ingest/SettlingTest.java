@@ -229,7 +229,8 @@ class SettlingTest {
     }
 
     private Widths settle(Map<String, Integer> promised) throws IOException {
-        var stretches = new Stretches((keys, values, isolation) -> new OneAtATime(), brokers, () -> beforePoll.run());
+        var stretches =
+                new Stretches((keys, values, isolation) -> new OneAtATime(), brokers::logEnds, () -> beforePoll.run());
         return new Settling(
                         brokers,
                         stored,
@@ -287,11 +288,10 @@ class SettlingTest {
         @Override
         Map<TopicPartition, Long> offsets(Set<TopicPartition> wanted, OffsetSpec which) {
             return new HashMap<>(
-                    which instanceof OffsetSpec.EarliestSpec ? Maps.toMap(wanted, any -> 0L) : replicatedEnds(wanted));
+                    which instanceof OffsetSpec.EarliestSpec ? Maps.toMap(wanted, any -> 0L) : logEnds(wanted));
         }
 
-        @Override
-        Map<TopicPartition, Long> replicatedEnds(Set<TopicPartition> wanted) {
+        Map<TopicPartition, Long> logEnds(Set<TopicPartition> wanted) {
             return Maps.toMap(wanted, each -> (long) logs.get(each).size());
         }
 
