@@ -19,6 +19,7 @@
     <module>api</module>
     <module>client</module>
     <module>model</module>
+    <module>roads</module>
     <module>index</module>
     <module>cluster</module>
     <module>server</module>

@@ -17,8 +17,15 @@
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>
-      <artifactId>starling-model</artifactId>
+      <artifactId>starling-roads</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.starling</groupId>
+      <artifactId>starling-roads</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>

@@ -1,5 +1,7 @@
 package io.starling.index;
 
+import io.starling.roads.RoadMap;
+import io.starling.roads.Metric;
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
@@ -98,6 +100,11 @@ public final class RegionIndex {
     /** Starts a query whose shape, which it need not have, is given as prepared polygons or this region's piece of them. */
     public int watch(Query query, Polygons area, boolean moves, long tag) {
         return active().watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
+    }
+
+    /** Starts a nearest query by road. Its {@code maxMeters}, its reach and its members' distances are {@linkplain Metric#span spans}. */
+    public int watch(Query query, RoadMap map, double reachMeters, long tag) {
+        return active().watch(query, map, reachMeters, tag);
     }
 
     /** Gives a nearest query a new centre, reach and tag. Its next change is a reset, for which a short move needs no search. */

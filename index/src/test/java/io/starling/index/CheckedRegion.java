@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.ChangeReader;
@@ -57,6 +58,7 @@ final class CheckedRegion implements PartialSink {
         boolean countOnly;
         boolean paused;
         boolean putOff;
+        Optional<ByRoad> roads = Optional.empty();
 
         /** The size of the result that it started from, or -1. */
         int heldBefore = -1;
@@ -105,6 +107,14 @@ final class CheckedRegion implements PartialSink {
         return nextTag++;
     }
 
+    long watch(Query query, double reachMeters, ByRoad roads) {
+        Subscriber subscriber = new Subscriber(query, reachMeters, true);
+        subscriber.roads = Optional.of(roads);
+        subscriber.handle = index.watch(query, roads.map(), reachMeters, withFlags(nextTag));
+        subscribers.put(nextTag, subscriber);
+        return nextTag++;
+    }
+
     /** Returns the query's new tag. */
     long move(long tag, int lonE7, int latE7, double reachMeters) {
         Subscriber old = subscribers.remove(tag);
@@ -112,6 +122,7 @@ final class CheckedRegion implements PartialSink {
         query.getNearestBuilder().setLon(lonE7 / 1e7).setLat(latE7 / 1e7);
         Subscriber moved = new Subscriber(query.build(), reachMeters, true);
         moved.handle = old.handle;
+        moved.roads = old.roads;
         index.move(old.handle, lonE7, latE7, reachMeters, withFlags(nextTag));
         subscribers.put(nextTag, moved);
         return nextTag++;
@@ -276,7 +287,7 @@ final class CheckedRegion implements PartialSink {
         if (!subscriber.complete && (subscriber.putOff || subscriber.countOnly)) {
             return;
         }
-        List<Member> truth = FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values());
+        List<Member> truth = subscriber.roads.map(roads -> roads.answer(subscriber.query, subscriber.reachMeters, fleet)).orElseGet(() -> FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values()));
         if (subscriber.countOnly) {
             assertThat(subscriber.count).as("%s", subscriber.query).isEqualTo(truth.size());
             return;

@@ -47,6 +47,17 @@ public final class Limits {
 
     public static final int AHEAD_SECONDS = 120;
 
+    /** The longest way of a query by road. */
+    public static final int ROAD_SECONDS = 1_800;
+
+    public static final int ROAD_METERS = 30_000;
+
+    /** One road map's file. */
+    public static final int MAP_BYTES = 1 << 30;
+
+    /** The road maps of one space. */
+    public static final int MAPS = 32;
+
     /** Look-ahead counts faster objects as this fast, in metres a second. */
     public static final int SPEED = 70;
 

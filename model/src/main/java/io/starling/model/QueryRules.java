@@ -36,6 +36,9 @@ public final class QueryRules {
             case SHAPE_NOT_SET -> throw new BadInput("a query needs one of nearest, circle, within and ids");
         }
         checkFilter(query.getFilter());
+        if (query.getNearest().hasRoad()) {
+            MapRules.check(query);
+        }
         checkTexts("exclude", query.getExcludeList(), Limits.EXCLUDES, Limits.ID_BYTES);
         for (int i = 0; i < query.getIncludeCount(); i++) {
             if (query.getInclude(i) == Include.INCLUDE_UNSPECIFIED || query.getInclude(i) == Include.UNRECOGNIZED) {
@@ -80,6 +83,9 @@ public final class QueryRules {
         checkName(watch.getName());
         checkWhole("version", watch.getVersion());
         check(watch.getQuery());
+        if (watch.getQuery().getNearest().hasRoad()) {
+            throw new BadInput("a standing query cannot rank by road yet; ask it as a one-shot query");
+        }
     }
 
     /** Checks a {@code uint64}, of which only the lower half is allowed. */

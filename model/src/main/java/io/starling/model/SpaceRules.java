@@ -54,11 +54,15 @@ public final class SpaceRules {
     }
 
     public static void checkName(String name) {
+        checkName("a space's name", name);
+    }
+
+    static void checkName(String what, String name) {
         if (!isName(name)) {
             throw BadInput.of(
-                    "a space's name has up to 64 letters, digits, dots, dashes and underscores,"
+                    "%s has up to 64 letters, digits, dots, dashes and underscores,"
                             + " with a letter or digit first, but is %s",
-                    BadInput.quote(name));
+                    what, BadInput.quote(name));
         }
     }
 

@@ -85,7 +85,7 @@ public final class NearestLeaves {
 
     /** Moves to the next leaf, unless none is left within the bound. */
     public boolean next(double bound) {
-        while (!waiting.isEmpty() && Float.intBitsToFloat(Packed.high(waiting.firstLong())) <= bound) {
+        while (mayHaveMoreWithin(bound)) {
             int at = Packed.low(waiting.dequeueLong());
             int cell = Packed.high(words[at + CELL_AND_BITS]);
             long marginAndGrid = words[at + MARGIN_AND_GRID];
@@ -107,6 +107,11 @@ public final class NearestLeaves {
             }
         }
         return false;
+    }
+
+    /** If not, all leaves within this chord have been given. */
+    public boolean mayHaveMoreWithin(double chord) {
+        return !waiting.isEmpty() && Float.intBitsToFloat(Packed.high(waiting.firstLong())) <= chord;
     }
 
     public int leaf() {

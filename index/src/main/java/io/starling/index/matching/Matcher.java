@@ -33,6 +33,7 @@ public final class Matcher {
     private final Visits present;
     private final Visits ahead;
     private final Tracks tracks;
+    private boolean heedsHeadings;
 
     /** @param sieve thins out the areas' hits from some number on, while they are in the cache */
     public Matcher(
@@ -58,7 +59,9 @@ public final class Matcher {
         ahead = new Visits(cells);
     }
 
-    public void matchChanges() {
+    /** @param headings whether some query must hear of an object that only turns, or changes its speed */
+    public void matchChanges(boolean headings) {
+        heedsHeadings = headings;
         tracks.forget();
         onlyFields.clear();
         held.fetchFor(log.size());
@@ -106,6 +109,7 @@ public final class Matcher {
         int reclassed = Motion.isMoving(log.oldMotion(change)) ^ Motion.isMoving(log.motion(change));
         subject |= FROM | TO | reclassed * RECLASSED;
         boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0 && !relabeled;
+        stays &= !heedsHeadings || Motion.areAlike(log.oldMotion(change), log.motion(change));
         int classes = -1;
         for (int at = relabeled ? kept : routes.of(labels, log.slot(change)); routes.at(at) != GridRoutes.END; at++) {
             int route = routes.at(at);

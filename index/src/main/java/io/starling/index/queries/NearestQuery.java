@@ -19,6 +19,10 @@ final class NearestQuery extends RegionQuery {
     /** The lesser of its own limit and the reach of this part. */
     double limitMeters;
 
+    /** Set if it ranks by road. All its distances are then spans, but for the disc under which it is listed. */
+    @Nullable
+    RoadRuler road;
+
     NearestQuery(
             QueryTable table,
             LabelFilter filter,
@@ -46,6 +50,24 @@ final class NearestQuery extends RegionQuery {
         setCentre(toLonE7, toLatE7);
         wantMore(false);
         limitMeters = Math.min(reachMeters, maxMeters);
+        if (road != null) {
+            road.aim(place());
+        }
+    }
+
+    void rankBy(RoadRuler ruler) {
+        road = ruler;
+        ruler.aim(place());
+        table.byRoad++;
+    }
+
+    @Override
+    void release() {
+        super.release();
+        if (road != null) {
+            road.forget();
+            table.byRoad--;
+        }
     }
 
     /** With this many candidates it draws its guard closer. */
@@ -63,7 +85,8 @@ final class NearestQuery extends RegionQuery {
                 && filter == other.filter
                 && includes == other.includes
                 && exclusions == null
-                && other.exclusions == null;
+                && other.exclusions == null
+ && road == null && other.road == null;
     }
 
     /** Equal for queries with the same result. */
@@ -88,7 +111,7 @@ final class NearestQuery extends RegionQuery {
 
     @Override
     public double reachMeters() {
-        return table.ranking.reachMeters(row);
+        return Math.min(table.ranking.reachMeters(row), road == null ? Double.POSITIVE_INFINITY : road.radiusMeters);
     }
 
     @Override
@@ -98,7 +121,7 @@ final class NearestQuery extends RegionQuery {
 
     @Override
     public long bytes() {
-        return 300L + (long) Long.BYTES * room() + exclusionBytes();
+        return 300L + (long) Long.BYTES * room() + exclusionBytes() + (road == null ? 0 : road.bytes());
     }
 
     private static int room(int k) {

@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import org.jspecify.annotations.Nullable;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.cells.Pile;
@@ -23,6 +24,7 @@ final class NearestSearch {
     private final Ranking ranking;
     private final NearestLeaves leaves;
     private final Shortlist shortlist;
+    private @Nullable RoadSearch roads;
 
     // What is waiting to be read.
     private final IntArrayList waitingLeaves = new IntArrayList();
@@ -43,13 +45,19 @@ final class NearestSearch {
         shortlist = new Shortlist(fleet, leaves.centre);
     }
 
-    /** Replaces the query's candidates. Returns false if its grids are not filled yet. */
+    /** Replaces the query's candidates. Returns false if its grids are not filled yet, or its tree is not grown. */
     boolean fill(NearestQuery query) {
         do {
             if (!plans.replan(query)) {
                 return false;
             }
-        } while (!run(query));
+        } while (query.road == null && !run(query));
+        if (query.road != null) {
+            roads = roads == null ? new RoadSearch(settlement, plans) : roads;
+            if (!roads.run(query, query.road)) {
+                return false;
+            }
+        }
         for (int rank = 0; rank < ranking.size(query.row); rank++) {
             settlement.held.add(ranking.slot(query.row, rank));
         }

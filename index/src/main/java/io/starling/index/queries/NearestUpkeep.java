@@ -63,7 +63,7 @@ final class NearestUpkeep {
             roster.clear();
             return known;
         }
-        if (!known && !refill(row)) {
+        if (ranking.mayHaveMissed(row) || (!known && !refill(row))) {
             roster.clear();
             settlement.sendPutOff(row, members);
             return false;
@@ -248,7 +248,7 @@ final class NearestUpkeep {
 
     private boolean staysPut(int row, int change) {
         return log.place(change) == log.oldPlace(change)
-                && (!ranking.looksAhead(row) || Motion.areAlike(log.oldMotion(change), log.motion(change)));
+                && (!ranking.heedsMotion(row) || Motion.areAlike(log.oldMotion(change), log.motion(change)));
     }
 
     private boolean refill(int row) {

@@ -108,14 +108,14 @@ final class PileSieve implements PileVisits {
     }
 
     private int endOf(int row, long place) {
-        if (row == Tickets.NO_ROW || !ranking.endsAtGuard(row)) {
+        if (row == Tickets.NO_ROW || !ranking.endsAtGuard(row) || ranking.isByRoad(row)) {
             return NO_END;
         }
         int last = ranking.slot(row, ranking.size(row) - 1);
         boolean inPile = log.has(last)
                 ? wereThere.contains(last)
                 : fleet.table.place(last) == place
-                        && (!ranking.looksAhead(row) || Motion.projectedClass(fleet.table.motion(last)) == 0);
+                        && (!ranking.heedsMotion(row) || Motion.projectedClass(fleet.table.motion(last)) == 0);
         return inPile ? last : NO_END;
     }
 

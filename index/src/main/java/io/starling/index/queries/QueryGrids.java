@@ -148,7 +148,7 @@ final class QueryGrids {
         if (!grids.isEmpty()) {
             tickets.fetchFor(2 * settlement.fleet.log.size());
             siftedNearest = 0;
-            matcher.matchChanges();
+            matcher.matchChanges(table.byRoad > 0);
             piles.sift(nearestHits);
             siftNearest();
             reshaper.reshape();

@@ -26,6 +26,9 @@ public final class QueryTable {
     /** The numbers of the queries that include any values. */
     final BitSet including = new BitSet(0);
 
+    /** How many queries rank by road. */
+    int byRoad;
+
     private final Numbers numbers = new Numbers();
     private @Nullable RegionQuery[] byNumber = {};
 
@@ -40,7 +43,7 @@ public final class QueryTable {
     private long[] tags = {};
 
     QueryTable(RegionObjects fleet) {
-        ranking = new Ranking(rows, fleet);
+        ranking = new Ranking(rows, fleet, this::at);
         filters = new Filters(fleet.labels);
     }
 

@@ -1,5 +1,7 @@
 package io.starling.index.queries;
 
+import java.util.Objects;
+import java.util.function.IntFunction;
 import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
@@ -37,12 +39,17 @@ final class Ranking implements ChangeWriter.Ruler {
     /** Up to this many candidates are read one by one, without a branch. */
     private static final int FEW = 20;
 
+    /** In place of the seconds. Like looking ahead, it makes an object's motion matter. */
+    private static final long BY_ROAD = -1;
+
+    private final IntFunction<RegionQuery> queryAt;
     private final QueryRows rows;
     private final ObjectTable table;
     private final IdTable ids;
     private final Projection projection = new Projection();
 
-    Ranking(QueryRows rows, RegionObjects fleet) {
+    Ranking(QueryRows rows, RegionObjects fleet, IntFunction<RegionQuery> queryAt) {
+        this.queryAt = queryAt;
         this.rows = rows;
         table = fleet.table;
         ids = fleet.ids;
@@ -60,7 +67,7 @@ final class Ranking implements ChangeWriter.Ruler {
         words[row + CENTRE] = query.place();
         words[row + COS_LAT] = Double.doubleToRawLongBits(query.cosLat);
         words[row + LIMIT] = Double.doubleToRawLongBits(query.limitMeters);
-        words[row + SECONDS] = Double.doubleToRawLongBits(query.aheadSeconds);
+        words[row + SECONDS] = query.road == null ? Double.doubleToRawLongBits(query.aheadSeconds) : BY_ROAD;
         words[row + GUARD_AND_ROOM] = Packed.of(Float.floatToRawIntBits(SEES_ALL), query.room());
     }
 
@@ -104,7 +111,17 @@ final class Ranking implements ChangeWriter.Ruler {
         return Double.longBitsToDouble(rows.words[row + LIMIT]);
     }
 
-    boolean looksAhead(int row) {
+    boolean isByRoad(int row) {
+        return rows.words[row + SECONDS] == BY_ROAD;
+    }
+
+    /** Whether it ranks by road, and an object that it has turned away for lack of a cost may be a candidate. */
+    boolean mayHaveMissed(int row) {
+        return isByRoad(row) && guard(row) == SEES_ALL && ruler(row).mayHaveMissed(limitMeters(row));
+    }
+
+    /** Whether it looks ahead, or ranks by road. */
+    boolean heedsMotion(int row) {
         return rows.words[row + SECONDS] != 0;
     }
 
@@ -149,7 +166,10 @@ final class Ranking implements ChangeWriter.Ruler {
         long[] words = rows.words;
         double lonE7 = Place.lon(place);
         double latE7 = Place.lat(place);
-        if (looksAhead(row)) {
+        if (heedsMotion(row)) {
+            if (isByRoad(row)) {
+                return ruler(row).meters(place, motion);
+            }
             Motion.project(place, motion, Double.longBitsToDouble(words[row + SECONDS]), projection);
             lonE7 = projection.lonE7();
             latE7 = projection.latE7();
@@ -212,10 +232,25 @@ final class Ranking implements ChangeWriter.Ruler {
         words[row + K_AND_SIZE]++;
     }
 
+    /** For a search: makes the object a candidate, if it is among as many as are wanted. */
+    void offer(int row, int slot, double meters, int wanted) {
+        int rank = rankFor(row, slot, meters);
+        if (rank != NONE) {
+            insert(row, rank, slot, meters);
+            if (size(row) >= wanted) {
+                trim(row, wanted);
+            }
+        }
+    }
+
     /** Keeps this many candidates, and draws the guard in to the last. */
     void trim(int row, int size) {
         rows.words[row + K_AND_SIZE] = Packed.of(k(row), size);
         setGuard(row, Float.intBitsToFloat(Packed.high(rows.words[end(row) - 1])));
+    }
+
+    private RoadRuler ruler(int row) {
+        return Objects.requireNonNull(((NearestQuery) queryAt.apply(row)).road);
     }
 
     private void setGuard(int row, float guard) {
@@ -241,7 +276,7 @@ final class Ranking implements ChangeWriter.Ruler {
 
     private boolean precedes(int row, int slot, double meters, int other) {
         boolean together = table.place(slot) == table.place(other)
-                && (!looksAhead(row) || Motion.areAlike(table.motion(slot), table.motion(other)));
+                && (!heedsMotion(row) || Motion.areAlike(table.motion(slot), table.motion(other)));
         double otherMeters = together ? meters : meters(row, other);
         return meters < otherMeters || (meters == otherMeters && ids.compare(slot, other) < 0);
     }

@@ -1,5 +1,7 @@
 package io.starling.index.queries;
 
+import io.starling.roads.RoadMap;
+import io.starling.roads.Metric;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
@@ -29,6 +31,7 @@ public final class RegionQueries {
     public final QueryTable table;
 
     private final RegionObjects fleet;
+    private final Room room;
     private final Settlement settlement;
     private final QueryGrids plans;
     private final Turns turns;
@@ -53,6 +56,7 @@ public final class RegionQueries {
 
     public RegionQueries(RegionObjects fleet, Room room) {
         this.fleet = fleet;
+        this.room = room;
         table = new QueryTable(fleet);
         settlement = new Settlement(fleet, table, room.limitBytes());
         plans = new QueryGrids(settlement, table, room, this::refuse, restarter);
@@ -102,6 +106,14 @@ public final class RegionQueries {
         table.add(query);
         int handle = table.newHandle();
         subscribe(query, handle, tag);
+        return handle;
+    }
+
+    /** Takes a nearest query with a {@code road}, whose {@code maxMeters} is a span. */
+    public int watch(Query source, RoadMap map, double reachMeters, long tag) {
+        int handle = watch(source, null, reachMeters, true, tag);
+        var metric = new Metric(map, source.getNearest().getRoad());
+        ((NearestQuery) table.of(handle)).rankBy(new RoadRuler(metric, room));
         return handle;
     }
 
@@ -214,7 +226,7 @@ public final class RegionQueries {
     }
 
     private static boolean isDear(NearestQuery query) {
-        return query.k > USUAL_K || query.filter.alternatives.length > USUAL_ALTERNATIVES;
+        return query.k > USUAL_K || (query.road != null && query.road.isLarge()) || query.filter.alternatives.length > USUAL_ALTERNATIVES;
     }
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
@@ -256,6 +268,11 @@ public final class RegionQueries {
         if (sleepers.add(query)) {
             nearest.startEmpty(query);
         } else if (!nearest.start(query)) {
+            if (query.road != null && query.road.lacksRoom()) {
+                query.road.forget();
+                refuse(query);
+                return true;
+            }
             stop(query);
             return false;
         }

@@ -92,12 +92,8 @@ final class Shortlist {
         for (int i = 0; i < size; i++) {
             int slot = Packed.low(entries[i]);
             double meters = ranking.meters(row, slot);
-            int rank = meters <= mostMeters ? ranking.rankFor(row, slot, meters) : Ranking.NONE;
-            if (rank != Ranking.NONE) {
-                ranking.insert(row, rank, slot, meters);
-                if (ranking.size(row) >= query.wanted) {
-                    ranking.trim(row, query.wanted);
-                }
+            if (meters <= mostMeters) {
+                ranking.offer(row, slot, meters, query.wanted);
             }
         }
     }

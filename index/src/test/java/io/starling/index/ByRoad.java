@@ -1,0 +1,41 @@
+package io.starling.index;
+
+import io.starling.api.Members;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Query;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Place;
+import io.starling.roads.Metric;
+import io.starling.roads.RoadMap;
+import io.starling.roads.RoadOracle;
+import io.starling.roads.Town;
+import java.util.List;
+import java.util.Map;
+
+/** A map, and a {@link FullScan} that ranks by its roads. */
+record ByRoad(RoadMap map, RoadOracle oracle) {
+    ByRoad(Town town) {
+        this(town.map, new RoadOracle(town));
+    }
+
+    List<Member> answer(Query query, double reachMeters, Map<Integer, Report> fleet) {
+        var nearest = query.getNearest();
+        var metric = new Metric(map, nearest.getRoad());
+        long rider = Place.of(Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
+        Query all = query.toBuilder()
+                .setNearest(nearest.toBuilder().clearMaxMeters().setK(Integer.MAX_VALUE))
+                .build();
+        return FullScan.answer(all, Double.POSITIVE_INFINITY, fleet.values()).stream()
+                .flatMap(member -> {
+                    Report report = fleet.get(member.getKey());
+                    long place = Place.of(report.lonE7(), report.latE7());
+                    return oracle.cost(place, report.speedMicros(), report.headingE7(), rider, nearest.getRoad().getBy()).stream()
+                            .filter(cost -> cost <= metric.most)
+                            .mapToObj(cost -> member.toBuilder().setMeters(metric.span((int) cost)).build());
+                })
+                .filter(member -> member.getMeters() <= reachMeters)
+                .sorted(Members.RANK)
+                .limit(nearest.getK())
+                .toList();
+    }
+}

@@ -1,0 +1,113 @@
+package io.starling.roads;
+
+import io.starling.model.BadInput;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.util.HexFormat;
+
+/** A map's file, read in place. It never changes, so any thread may use it. */
+public final class RoadMap {
+    final Layout layout;
+    final IntBuffer words;
+
+    private final ByteBuffer file;
+    private final Profile profile;
+    private final int quickestPace;
+
+    private RoadMap(ByteBuffer file, Layout layout) {
+        this.file = file;
+        this.layout = layout;
+        words = file.asIntBuffer();
+        profile = Profile.values()[words.get(Layout.PROFILE)];
+        int least = profile.legPace;
+        for (int arc = 0; arc < 2 * layout.edges(); arc++) {
+            least = pace(arc) == 0 ? least : Math.min(least, pace(arc));
+        }
+        quickestPace = least;
+    }
+
+    /** Reads the whole file once. Throws {@link BadInput} unless it is sound. */
+    public static RoadMap open(ByteBuffer bytes) {
+        ByteBuffer file = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
+        return new RoadMap(file, Inspection.check(file));
+    }
+
+    /** Whether a file that begins so is meant to be a map. */
+    public static boolean beginsLikeOne(byte[] start) {
+        return start.length >= Integer.BYTES
+                && ByteBuffer.wrap(start).order(ByteOrder.LITTLE_ENDIAN).getInt() == Layout.MAGIC_WORD;
+    }
+
+    /** A hash as callers see it. */
+    public static String text(long hash) {
+        return HexFormat.of().toHexDigits(hash);
+    }
+
+    /** It stands for the whole content. */
+    public long hash() {
+        return file.getLong(Layout.HASH * Integer.BYTES);
+    }
+
+    public Profile profile() {
+        return profile;
+    }
+
+    public int edges() {
+        return layout.edges();
+    }
+
+    public ByteBuffer file() {
+        return file.asReadOnlyBuffer();
+    }
+
+    /** Nothing on the map takes fewer microseconds for a metre. */
+    int quickestPace() {
+        return quickestPace;
+    }
+
+    /** The microseconds for each metre, or 0 if the arc is closed. */
+    int pace(int arc) {
+        return words.get(layout.edge(arc >> 1) + Layout.EDGE_PACES + (arc & 1));
+    }
+
+    int mm(int arc) {
+        return words.get(layout.edge(arc >> 1) + Layout.EDGE_MM);
+    }
+
+    int endLonE7(int arc) {
+        return words.get(layout.edge(arc >> 1) + Layout.EDGE_ENDS + 2 * (arc & 1));
+    }
+
+    int endLatE7(int arc) {
+        return words.get(layout.edge(arc >> 1) + Layout.EDGE_ENDS + 2 * (arc & 1) + 1);
+    }
+
+    int edgeOf(int segment) {
+        return words.get(layout.segment(segment) + Layout.SEGMENT_EDGE);
+    }
+
+    boolean letsStop(int edge) {
+        return words.get(layout.edge(edge) + Layout.EDGE_STOPS) != 0;
+    }
+
+    /** The turns into the arc are numbered from this, up to the next arc's. */
+    int firstTurn(int arc) {
+        return words.get(layout.firstTurn(arc));
+    }
+
+    int arcBefore(int turn) {
+        return words.get(layout.turn(turn));
+    }
+
+    /** Where the cell's row is, or else that of a free slot. */
+    int cell(int column, int row) {
+        for (int slot = layout.homeSlot(column, row); ; slot = (slot + 1) & (layout.slots() - 1)) {
+            int at = layout.cell(slot);
+            if (words.get(at + Layout.CELL_FIRST) == words.get(at + Layout.CELL_END)
+                    || (words.get(at + Layout.CELL_COLUMN) == column && words.get(at + Layout.CELL_ROW) == row)) {
+                return at;
+            }
+        }
+    }
+}
