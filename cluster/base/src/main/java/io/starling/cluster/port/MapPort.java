@@ -1,0 +1,38 @@
+package io.starling.cluster.port;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.MapInfo;
+import io.starling.api.v1.MapList;
+import io.starling.model.BadInput;
+import io.starling.roads.RoadMap;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The road maps of one space. Any thread may call it, with valid names. A change whose {@code seen} is not 0 is
+ * {@linkplain Reply#outdated outdated} if the name has changed after that version.
+ */
+public interface MapPort {
+    /** Begins a put. The reply comes once the nodes have the map and all gateways go by it, or sooner if that fails. */
+    Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid);
+
+    void list(Reply<MapList> reply);
+
+    /** Replies likewise, with whether there was such a map. */
+    void delete(String name, long seen, Reply<Boolean> reply);
+
+    /** Empty while the node cannot tell, or has yet to fetch it. Throws {@link BadInput} if there is no such map. */
+    Optional<RoadMap> find(String name);
+
+    /** A map's file on its way in. */
+    interface Upload {
+        /** Runs the task, on some thread, when it is ready for more. */
+        void add(ByteString piece, Runnable then);
+
+        /** The file is whole. */
+        void end();
+
+        /** Follows in any case, when the caller has its reply or has gone. */
+        void close();
+    }
+}

@@ -1,0 +1,61 @@
+package io.starling.cluster.maps;
+
+import io.starling.cluster.wire.MapCatalog;
+import io.starling.cluster.wire.MapEntry;
+import io.starling.model.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Which maps there are, and which wishes may change that. */
+record Catalog(MapCatalog stored) {
+    private static final int MOST_DELETED = 256;
+
+    long version() {
+        return stored.getVersion();
+    }
+
+    Stream<MapEntry> maps() {
+        return stored.getEntriesList().stream().filter(MapEntry::hasFile);
+    }
+
+    /** One without a file, if there is no such map. */
+    MapEntry entry(int space, String name) {
+        return stored.getEntriesList().stream()
+                .filter(entry -> entry.getSpace() == space && entry.getName().equals(name))
+                .findAny()
+                .orElseGet(() -> MapEntry.newBuilder().setVersion(stored.getFloor()).build());
+    }
+
+    /** Whether its name is as its caller saw it. Granting it ends that, so no wish is granted twice. */
+    boolean isOpenTo(MapEntry wish) {
+        return entry(wish.getSpace(), wish.getName()).getVersion() <= wish.getVersion();
+    }
+
+    /** The limit that a wish would break. */
+    Optional<String> refusal(MapEntry wish) {
+        if (!wish.hasFile() || entry(wish.getSpace(), wish.getName()).hasFile()) {
+            return Optional.empty();
+        } else if (maps().filter(entry -> entry.getSpace() == wish.getSpace()).count() >= Limits.MAPS) {
+            return Optional.of("the space has " + Limits.MAPS + " maps, which is its limit; delete one");
+        }
+        return maps().count() >= Limits.CLUSTER_MAPS
+                ? Optional.of("the cluster has " + Limits.CLUSTER_MAPS + " maps, which is its limit; delete one")
+                : Optional.empty();
+    }
+
+    Catalog with(MapEntry wish, long snapshot) {
+        long version = Math.max(snapshot, Math.max(version(), 1) + 1);
+        List<MapEntry> entries = new ArrayList<>(stored.getEntriesList());
+        entries.remove(entry(wish.getSpace(), wish.getName()));
+        entries.add(wish.toBuilder().setVersion(version).build());
+        MapCatalog.Builder next = stored.toBuilder().setVersion(version);
+        List<MapEntry> deleted = entries.stream().filter(entry -> !entry.hasFile()).toList();
+        if (deleted.size() > MOST_DELETED) {
+            entries.remove(deleted.get(0));
+            next.setFloor(deleted.get(0).getVersion());
+        }
+        return new Catalog(next.clearEntries().addAllEntries(entries).build());
+    }
+}

@@ -1,0 +1,172 @@
+package io.starling.cluster.maps;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.MapInfo;
+import io.starling.api.v1.MapList;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.port.MapPort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.MapEntry;
+import io.starling.cluster.wire.MapFile;
+import io.starling.model.BadInput;
+import io.starling.model.MapRules;
+import io.starling.roads.RoadMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes callers' requests for the maps of one space to the agent's thread. */
+final class SpaceMaps implements MapPort {
+    private static final String NOT_CURRENT = "The node has not heard of its cluster's maps lately. Try again, or try another node.";
+    private static final int MOST_UPLOADS = 4;
+
+    private final MapKeeper keeper;
+    private final int space;
+
+    SpaceMaps(MapKeeper keeper, int space) {
+        this.keeper = keeper;
+        this.space = space;
+    }
+
+    @Override
+    public Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid) {
+        var put = new Put(wishFor(name, seen), reply, onInvalid);
+        keeper.env.execute(put::begin);
+        return put;
+    }
+
+    @Override
+    public void list(Reply<MapList> reply) {
+        if (!keeper.isCurrent()) {
+            reply.unavailable(NOT_CURRENT);
+            return;
+        }
+        Catalog catalog = keeper.catalog();
+        reply.done(MapList.newBuilder()
+                .setVersion(Math.max(1, catalog.version()))
+                .addAllMaps(catalog.maps()
+                        .filter(entry -> entry.getSpace() == space)
+                        .sorted(Comparator.comparing(MapEntry::getName))
+                        .map(this::describe)
+                        .toList())
+                .build());
+    }
+
+    /** An absent map is deleted too, since a put of it may be on its way. */
+    @Override
+    public void delete(String name, long seen, Reply<Boolean> reply) {
+        MapEntry wish = wishFor(name, seen).build();
+        keeper.env.execute(() -> {
+            boolean existed = keeper.catalog().entry(space, name).hasFile();
+            if (!keeper.isCurrent()) {
+                reply.unavailable(NOT_CURRENT);
+            } else if (isBeforeMaps()) {
+                reply.done(false);
+            } else {
+                keeper.wish(wish, reply, reply::unavailable, () -> reply.done(existed));
+            }
+        });
+    }
+
+    @Override
+    public Optional<RoadMap> find(String name) {
+        boolean current = keeper.isCurrent();
+        MapEntry entry = keeper.catalog().entry(space, name);
+        if (!entry.hasFile() && current) {
+            throw new BadInput(isBeforeMaps() ? MapRules.NEEDS_UPGRADE : MapRules.unknown(name));
+        }
+        return entry.hasFile() ? keeper.env.maps().find(entry.getFile().getHash()) : Optional.empty();
+    }
+
+    private boolean isBeforeMaps() {
+        return keeper.env.level().current() < Level.SEVEN;
+    }
+
+    /** A caller who does not say what it saw has seen no more than this node knew when its call arrived. */
+    private MapEntry.Builder wishFor(String name, long seen) {
+        long known = Math.max(1, keeper.catalog().version());
+        if (seen < 0 || (seen > known && seen > keeper.env.wallMicros() + MOST_AHEAD_MICROS)) {
+            throw new BadInput("seen is no version of a list of maps");
+        }
+        return MapEntry.newBuilder().setSpace(space).setName(name).setVersion(seen == 0 ? known : seen);
+    }
+
+    private MapInfo describe(MapEntry entry) {
+        MapFile file = entry.getFile();
+        var info = MapInfo.newBuilder()
+                .setName(entry.getName())
+                .setHash(RoadMap.text(file.getHash()))
+                .setProfile(file.getProfile())
+                .setBytes(file.getBytes());
+        keeper.orders().getSpreadsList().stream()
+                .filter(spread -> spread.getFile().equals(file))
+                .forEach(spread -> info.setNodesLacking(spread.getLacking()).setLost(spread.getHolders() == 0));
+        return info.build();
+    }
+
+    /** All but its {@link Upload} methods are for the agent's thread. */
+    private final class Put implements Upload {
+        private final MapEntry.Builder wish;
+        private final Reply<MapInfo> reply;
+        private final Consumer<String> onInvalid;
+        private MapFolder.@Nullable Draft draft;
+
+        Put(MapEntry.Builder wish, Reply<MapInfo> reply, Consumer<String> onInvalid) {
+            this.wish = wish;
+            this.reply = reply;
+            this.onInvalid = onInvalid;
+        }
+
+        @Override
+        public void add(ByteString piece, Runnable then) {
+            withDraft(own -> own.append(piece, then));
+        }
+
+        @Override
+        public void end() {
+            withDraft(own -> own.finish(this::onStored));
+        }
+
+        @Override
+        public void close() {
+            withDraft(own -> {
+                own.discard();
+                draft = null;
+                keeper.uploads.remove(Integer.valueOf(space));
+            });
+        }
+
+        void begin() {
+            Optional<String> limit = keeper.catalog().refusal(wish.clone().setFile(MapFile.getDefaultInstance()).build());
+            if (!keeper.isCurrent()) {
+                reply.unavailable(NOT_CURRENT);
+            } else if (isBeforeMaps() || limit.isPresent()) {
+                onInvalid.accept(limit.orElse(MapRules.NEEDS_UPGRADE));
+            } else if (Collections.frequency(keeper.uploads, space) >= MOST_UPLOADS) {
+                reply.unavailable("The node is taking " + MOST_UPLOADS + " maps of this space, which is its limit. Try again soon.");
+            } else {
+                keeper.uploads.add(space);
+                draft = keeper.folder().newDraft(this::onFailure);
+            }
+        }
+
+        private void withDraft(Consumer<MapFolder.Draft> use) {
+            keeper.env.execute(() -> Optional.ofNullable(draft).ifPresent(use));
+        }
+
+        private void onStored(RoadMap map) {
+            wish.getFileBuilder().setHash(map.hash()).setBytes(map.file().limit()).setProfile(map.profile().word());
+            keeper.wish(wish.build(), reply, onInvalid, () -> reply.done(describe(wish.build())));
+        }
+
+        private void onFailure(RuntimeException failure) {
+            if (failure instanceof BadInput bad) {
+                onInvalid.accept(bad.getMessage());
+            } else {
+                reply.unavailable(keeper.env.self().node() + " cannot take the map: " + failure.getMessage() + ".");
+            }
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.starling.cluster.scopes;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Road;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Encodings;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Sphere;
+import io.starling.roads.Metric;
+import io.starling.roads.RoadMap;
+import io.starling.roads.Snapper;
+
+/**
+ * One query by road, on one map. Inside the cluster it is a nearest query that names the map by its hash, and whose
+ * distances are {@linkplain Metric#span spans}. So its plan is made, certified and failed over like any other.
+ */
+final class RoadQuery {
+    final Query forRegions;
+
+    private final Metric metric;
+    private final int lonE7;
+    private final int latE7;
+    private final boolean offRoad;
+
+    RoadQuery(Query query, RoadMap map) {
+        Query.Builder tied = query.toBuilder();
+        Nearest.Builder nearest = tied.getNearestBuilder();
+        metric = new Metric(map, nearest.getRoad());
+        lonE7 = Degrees.toE7(nearest.getLon());
+        latE7 = Degrees.toE7(nearest.getLat());
+        offRoad = new Snapper(map).ofRider(lonE7, latE7).length == 0;
+        nearest.setMaxMeters(offRoad ? 0 : metric.span(metric.most)).getRoadBuilder().setMap(RoadMap.text(map.hash()));
+        forRegions = tied.build();
+    }
+
+    /** Each part is converted on the thread that asks for it. */
+    Answers forCaller(Answers parts) {
+        return new Answers() {
+            @Override
+            public long heldBytes() {
+                return parts.heldBytes();
+            }
+
+            @Override
+            public boolean hasNext() {
+                return parts.hasNext();
+            }
+
+            @Override
+            public ByteString next() {
+                Answer.Builder part = Encodings.parse(Answer.parser(), parts.next()).toBuilder();
+                part.getMembersBuilderList().forEach(RoadQuery.this::convert);
+                return part.setMap(forRegions.getNearest().getRoad().getMap()).setOffRoad(offRoad).build().toByteString();
+            }
+        };
+    }
+
+    private void convert(Member.Builder member) {
+        double cost = metric.cost(member.getMeters()) / 1000.0;
+        if (forRegions.getNearest().getRoad().getBy() == Road.By.SECONDS) {
+            member.setRoadSeconds(cost);
+        } else {
+            member.setRoadMeters(cost);
+        }
+        member.setMeters(Sphere.meters(lonE7, latE7, member.getLonE7(), member.getLatE7()));
+    }
+}
