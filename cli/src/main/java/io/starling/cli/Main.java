@@ -1,5 +1,6 @@
 package io.starling.cli;
 
+import io.starling.cli.remote.MapsCommand;
 import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
@@ -99,6 +100,7 @@ public final class Main {
                 UpgradeCommand.class,
                 RecoverCommand.class,
                 SpacesCommand.class,
+MapsCommand.class,
                 SourcesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,

@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import io.starling.api.v1.Road;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
@@ -24,6 +25,18 @@ public final class Queries {
     public static Query.Builder nearest(double lon, double lat, int k, double maxMeters) {
         Query.Builder query = nearest(lon, lat, k);
         query.getNearestBuilder().setMaxMeters(maxMeters);
+        return query;
+    }
+
+    /** The k objects that can get here soonest on this map, within so many seconds. It is for one-shot queries. */
+    public static Query.Builder quickest(double lon, double lat, int k, String map, double maxSeconds) {
+        return nearest(lon, lat, k, Road.newBuilder().setMap(map).setMax(maxSeconds).build());
+    }
+
+    /** The same for any {@link Road}, such as one by metres. */
+    public static Query.Builder nearest(double lon, double lat, int k, Road road) {
+        Query.Builder query = nearest(lon, lat, k);
+        query.getNearestBuilder().setRoad(road);
         return query;
     }
 

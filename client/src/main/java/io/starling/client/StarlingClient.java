@@ -233,6 +233,11 @@ public final class StarlingClient implements AutoCloseable {
         return new Spaces(calls);
     }
 
+    /** The road maps by which nearest queries can rank. */
+    public RoadMaps maps() {
+        return new RoadMaps(callLoop, calls, settings.executor);
+    }
+
     /** For a program that takes its writes from a queue. */
     public Sources sources() {
         return sources;

@@ -58,6 +58,8 @@ public final class Limits {
     /** The road maps of one space. */
     public static final int MAPS = 32;
 
+    public static final int CLUSTER_MAPS = 256;
+
     /** Look-ahead counts faster objects as this fast, in metres a second. */
     public static final int SPEED = 70;
 

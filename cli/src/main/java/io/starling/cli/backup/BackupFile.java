@@ -1,5 +1,6 @@
 package io.starling.cli.backup;
 
+import io.starling.api.v1.MapInfo;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
@@ -55,6 +56,7 @@ public final class BackupFile {
     private long objects;
     private String space = "";
     private List<SpaceOrigin> origins = List.of();
+    private List<MapInfo> maps = List.of();
 
     /** Starts a backup on this stream. */
     BackupFile(OutputStream target) throws IOException {
@@ -75,6 +77,7 @@ public final class BackupFile {
         if (Exports.isLast(part)) {
             space = part.getSpace();
             origins = part.getOriginsList();
+            maps = part.getMapsList();
         } else {
             write(part);
         }
@@ -103,6 +106,7 @@ public final class BackupFile {
                 .setClockGapMicros(clockGapMicros)
                 .setSpace(space)
                 .addAllOrigins(origins)
+.addAllMaps(maps)
                 .build());
         out.flush();
         return new Summary(cluster, snapshot, clockGapMicros, objects, space);

@@ -1,5 +1,7 @@
 package io.starling.cli.backup;
 
+import java.util.Optional;
+import io.starling.api.v1.MapInfo;
 import io.starling.api.Exports;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
@@ -24,6 +26,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class SavedSpace {
     /** With its limits. A backup of a single space calls that one {@code default}. */
     public final Space space;
+
+    /** Only their names and hashes are in the backup. */
+    public final List<MapInfo> maps = new ArrayList<>();
 
     final EvenParts parts;
     final List<ExportPart> fences = new ArrayList<>();
@@ -54,6 +59,7 @@ public final class SavedSpace {
             tellsAncestors.compareAndSet(false, showsNewFields(part));
             if (Exports.isLast(part)) {
                 part.getOriginsList().forEach(origin -> origins.put(orDefault(origin.getSpace()), origin));
+part.getMapsList().forEach(map -> Optional.ofNullable(all.get(orDefault(map.getSpace()))).ifPresent(saved -> saved.maps.add(map)));
                 return;
             }
             part.getSpacesList().forEach(space -> all.put(space.getName(), new SavedSpace(file, space)));

@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import io.starling.api.v1.Road;
 import com.google.common.primitives.Doubles;
 import io.starling.api.v1.Query;
 import io.starling.cli.trace.InputFile;
@@ -44,6 +45,14 @@ final class QueryOptions {
     @Nullable
     Double maxMeters;
 
+    @Option(names = "--road", paramLabel = "MAP", description = "Rank the nearest by their way on this map, up to --max-seconds or --max-meters.")
+    @Nullable
+    String road;
+
+    @Option(names = "--max-seconds", paramLabel = "SECONDS", description = "With --road: how long their way may take.")
+    @Nullable
+    Double maxSeconds;
+
     @Option(names = "--circle", paramLabel = "LON,LAT,METERS", description = "The objects in this circle.")
     @Nullable
     String circle;
@@ -83,13 +92,15 @@ final class QueryOptions {
             throw new BadInput("Give one of --nearest, --circle, --within, --id, or the query as JSON");
         }
         Query.Builder query = shape().addAllExclude(exclude);
-        if ((k != null || maxMeters != null) && !query.hasNearest()) {
-            throw new BadInput("-k and --max-meters belong to a nearest query");
+        if ((k != null || maxMeters != null || road != null) && !query.hasNearest()) {
+            throw new BadInput("-k, --road and --max-meters belong to a nearest query");
         }
         if (k != null) {
             query.getNearestBuilder().setK(Math.max(0, k));
         }
-        if (maxMeters != null) {
+        if (road != null || maxSeconds != null) {
+            query.getNearestBuilder().setRoad(road());
+        } else if (maxMeters != null) {
             query.getNearestBuilder().setMaxMeters(maxMeters);
         }
         if (count) {
@@ -102,6 +113,15 @@ final class QueryOptions {
         include.forEach(word -> query.addInclude(Includes.named(word)));
         QueryRules.check(query.build());
         return query.build();
+    }
+
+    private Road.Builder road() {
+        if (road != null && maxSeconds != null && maxMeters == null) {
+            return Road.newBuilder().setMap(road).setBy(Road.By.SECONDS).setMax(maxSeconds);
+        } else if (road != null && maxSeconds == null && maxMeters != null) {
+            return Road.newBuilder().setMap(road).setBy(Road.By.METERS).setMax(maxMeters);
+        }
+        throw new BadInput("A query by road takes --road, and one of --max-seconds and --max-meters");
     }
 
     private Query.Builder shape() throws IOException {

@@ -155,6 +155,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (var client = target.connect(false)) {
             Restore.Report report = Restore.run(client, saved, summary, held, overruled(), Output.progress());
             System.out.println(heading + report.outcomes());
+            MapsCommand.printMissing(client, saved.maps, target.space);
             return printLeftOut(report.leftOut());
         }
     }

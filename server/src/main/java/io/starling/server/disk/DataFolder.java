@@ -32,8 +32,8 @@ public final class DataFolder implements AutoCloseable {
             .toList();
     private static final String IDENTITY_FILE = "identity";
 
-    /** Its files are large, and it rereads them itself. */
-    private static final String LEDGER = "ledger";
+    /** Their files are large, and their owners reread them. */
+    private static final List<String> LARGE = List.of("ledger", "maps");
 
     private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
     private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");
@@ -152,7 +152,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     public Disk diskOf(String actor) {
-        return actor.equals(LEDGER)
+        return LARGE.contains(actor)
                 ? new FileDisk(folder.resolve(actor))
                 : mirrored.computeIfAbsent(actor, name -> new MirroredDisk(new FileDisk(folder.resolve(name))));
     }

@@ -98,6 +98,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public Disk mapFolder() {
+        return diskOf.apply("maps");
+    }
+
+    @Override
     public NodeRoom room() {
         return room;
     }

@@ -20,7 +20,7 @@ final class OnlyDefault implements SpacePort {
 
     private OnlyDefault(ScriptedPorts cluster, FencePort fences) {
         this.cluster = cluster;
-        ports = new Ports(cluster, cluster, cluster, fences, this);
+        ports = new Ports(cluster, cluster, cluster, fences, new NoMaps(), this);
     }
 
     static Ports of(ScriptedPorts cluster, FencePort fences) {

@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
@@ -69,6 +70,11 @@ final class PatientPlatform implements Platform, AutoCloseable {
     @Override
     public NodeRoom room() {
         return real.room();
+    }
+
+    @Override
+    public Disk mapFolder() {
+        return real.mapFolder();
     }
 
     @Override

@@ -18,6 +18,7 @@ public final class Border implements Spawner {
 
     private final Spawner platform;
     private final Level level;
+    private final RoadMaps maps = new RoadMaps();
 
     /** Nothing crosses until the node has looked for its cluster's id on its disk. */
     private volatile boolean open;
@@ -150,6 +151,11 @@ public final class Border implements Spawner {
     private final class Stamping extends ForwardingEnv {
         Stamping(Env env) {
             super(env);
+        }
+
+        @Override
+        public RoadMaps maps() {
+            return maps;
         }
 
         @Override

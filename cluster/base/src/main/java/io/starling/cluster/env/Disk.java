@@ -27,6 +27,15 @@ public interface Disk {
         return list().contains(name) ? open(name) : new ReadOnlyFile();
     }
 
+    /** A whole file of under 2 GiB, which must not change afterwards. It stays readable when it is renamed or deleted. */
+    default ByteBuffer map(String name) {
+        try (File file = open(name)) {
+            ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
+            file.read(0, bytes);
+            return bytes.clear();
+        }
+    }
+
     /** Where the folder is, if it is a real one. */
     default String place() {
         return "";

@@ -118,6 +118,11 @@ public interface Env {
         return Level.unstored();
     }
 
+    /** The same for all the node's actors. */
+    default RoadMaps maps() {
+        return new RoadMaps();
+    }
+
     interface Job {
         void run(int number, int thread);
     }

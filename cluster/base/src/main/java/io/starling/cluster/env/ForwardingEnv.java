@@ -132,6 +132,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public RoadMaps maps() {
+        return env.maps();
+    }
+
+    @Override
     public Meters meters() {
         return env.meters();
     }

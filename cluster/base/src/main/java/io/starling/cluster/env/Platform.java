@@ -16,6 +16,9 @@ public interface Platform extends Spawner {
         return 1;
     }
 
+    /** The folder for road maps, which this call may create. Any thread may ask. */
+    Disk mapFolder();
+
     /** The cores of its machine, which other nodes may share. */
     default int machineCores() {
         return 1;

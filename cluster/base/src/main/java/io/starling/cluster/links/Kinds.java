@@ -12,6 +12,7 @@ public final class Kinds {
             case LEDGER -> of(message.getLedger());
             case FEED -> message.getFeed().hasContents() ? "contents" : "feeds";
             case REGION -> message.getRegion().hasOrders() ? "orders" : "results";
+            case MAP_PULL -> "maps";
             case BUNDLE -> "relayed";
             case CUTS, CONSENSUS -> "cuts";
             case SIEVE, WORDS -> "tickets";

@@ -14,6 +14,9 @@ import java.nio.ByteOrder;
  */
 @SuppressWarnings("EnumOrdinal") // The kind travels as one.
 public final class PartialEntries {
+    /** The measure of a refusal that is for lack of a road map, and not of memory. */
+    public static final double LACKS_MAP = -1;
+
     // An entry's form is the length of its header.
     private static final int BRIEF_BYTES = 10;
     private static final int MEASURED_BYTES = 14;

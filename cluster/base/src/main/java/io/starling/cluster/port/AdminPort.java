@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import java.util.function.IntPredicate;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.InitReply;
@@ -53,6 +54,14 @@ public interface AdminPort {
 
     /** Has the status list these words after this node's name, until they are replaced by none. Any thread may call. */
     default void complain(String words) {}
+
+    /** The road maps of the space with this number. Any thread may ask. */
+    default MapPort maps(int space) {
+        throw new UnsupportedOperationException("Only a whole node has maps");
+    }
+
+    /** Has the maps of deleted spaces deleted too. Any thread may call. */
+    default void followSpaces(IntPredicate isDeleted) {}
 
     /** What the status gives as this node's {@code process}. */
     default int process() {

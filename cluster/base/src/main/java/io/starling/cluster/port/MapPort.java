@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
@@ -17,6 +18,9 @@ public interface MapPort {
     Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid);
 
     void list(Reply<MapList> reply);
+
+    /** By name, as the node last knew them. */
+    List<MapInfo> known();
 
     /** Replies likewise, with whether there was such a map. */
     void delete(String name, long seen, Reply<Boolean> reply);

@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import io.starling.model.BadInput;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
@@ -8,6 +9,9 @@ import java.util.Optional;
 
 /** A gateway's way to the regions. */
 public interface QueryPort {
+    /** Throws {@link BadInput} if a valid query names a map that there is not. So does {@link #query}. */
+    default void check(Query query) {}
+
     /** Answers a valid query once. */
     void query(Query query, Reply<Answers> reply);
 

@@ -36,6 +36,22 @@ public interface Reply<T> {
 
     /** A reply whose value is converted on its way to this one. */
     default <S> Reply<S> after(Function<S, T> conversion) {
-        return of(value -> done(conversion.apply(value)), this::unavailable);
+        Reply<T> outer = this;
+        return new Reply<>() {
+            @Override
+            public void done(S value) {
+                outer.done(conversion.apply(value));
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                outer.unavailable(reason);
+            }
+
+            @Override
+            public boolean isAbandoned() {
+                return outer.isAbandoned();
+            }
+        };
     }
 }

@@ -1,5 +1,7 @@
 package io.starling.cluster.port;
 
+import io.starling.api.v1.MapInfo;
+import java.util.List;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
@@ -49,6 +51,11 @@ public interface SpacePort {
 
     /** As {@link WritePort#export}, with all spaces at one snapshot. */
     WritePort.Export exportAll();
+
+    /** The road maps of all spaces, each with its {@code space}. */
+    default List<MapInfo> allMaps() {
+        return List.of();
+    }
 
     /** What a caller may see of the leader's status. */
     ClusterStatus show(ClusterStatus status, Sight sight);

@@ -1,5 +1,6 @@
 package io.starling.cluster.state;
 
+import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Absence;
 import io.starling.cluster.wire.AbsenceList;
@@ -55,6 +56,7 @@ public final class Configuration {
     private Places places = new Places(members, absences);
     private Format1End format1 = Format1End.getDefaultInstance();
     private RelayChoices relays = RelayChoices.getDefaultInstance();
+    private MapCatalog maps = MapCatalog.getDefaultInstance();
     private long cluster;
     private int level;
     private long version;
@@ -118,7 +120,7 @@ public final class Configuration {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             all.addShards(ShardRecord.newBuilder().setNumber(shard).setShard(shards.get(shard)));
         }
-        return all.build();
+        return (maps.getVersion() == 0 ? all : all.setMaps(maps)).build();
     }
 
     public void apply(Reconfiguration change) {
@@ -134,6 +136,7 @@ public final class Configuration {
         losses = change.hasLosses() ? change.getLosses() : losses;
         format1 = change.hasFormat1() ? change.getFormat1() : format1;
         relays = change.hasRelays() ? change.getRelays() : relays;
+        maps = change.hasMaps() ? change.getMaps() : maps;
         keepLatest(drainRequests, change.getDrainRequestsList());
         keepLatest(retired, change.getRetiredList());
         change.getJoinedList()
@@ -269,6 +272,10 @@ public final class Configuration {
     /** The node that was last chosen to relay for each group. */
     public Map<String, String> relayByGroup() {
         return relays.getRelayByGroupMap();
+    }
+
+    public MapCatalog maps() {
+        return maps;
     }
 
     /** 0 until the cluster is founded. */

@@ -328,6 +328,11 @@ public final class SimNode implements Platform {
     }
 
     /** One actor's folder. */
+    @Override
+    public SimDisk mapFolder() {
+        return disk(-1);
+    }
+
     public SimDisk disk(int slot) {
         return disks.computeIfAbsent(
                 slot,

@@ -1,5 +1,8 @@
 package io.starling.cluster.agent;
 
+import java.util.function.IntPredicate;
+import io.starling.cluster.port.MapPort;
+import io.starling.cluster.maps.MapKeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -40,6 +43,7 @@ final class AdminCalls implements AdminPort {
     private final Founding founding;
     private final Rescue rescue;
     private final DrainFile drainFile;
+    private final MapKeeper maps;
     private final Supplier<String> ownView;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
@@ -55,6 +59,7 @@ final class AdminCalls implements AdminPort {
             Founding founding,
             Rescue rescue,
             DrainFile drainFile,
+            MapKeeper maps,
             Supplier<String> ownView) {
         this.ownView = ownView;
         this.env = env;
@@ -62,6 +67,7 @@ final class AdminCalls implements AdminPort {
         this.founding = founding;
         this.rescue = rescue;
         this.drainFile = drainFile;
+        this.maps = maps;
     }
 
     void onPoll(Poll poll) {
@@ -110,6 +116,16 @@ final class AdminCalls implements AdminPort {
     @Override
     public Optional<String> awaitedInit() {
         return founding.awaited();
+    }
+
+    @Override
+    public MapPort maps(int space) {
+        return maps.of(space);
+    }
+
+    @Override
+    public void followSpaces(IntPredicate isDeleted) {
+        maps.followSpaces(isDeleted);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.starling.cluster.agent;
 
+import io.starling.cluster.maps.MapKeeper;
 import static io.starling.model.Invariant.check;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -73,6 +74,7 @@ public final class Agent implements Actor {
     private final Rescue rescue;
     private final AdminCalls admin;
     private final Reach reach;
+    private final MapKeeper maps;
     private final DoubleConsumer levelGauge;
 
     private final KeptTime time = new KeptTime();
@@ -126,7 +128,9 @@ public final class Agent implements Actor {
         }
         founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);
         rescue = new Rescue(env, border, this::remains, restart);
-        admin = new AdminCalls(env, leadership, founding, rescue, drainFile, reports::describe);
+        var mapsFile = new MapsFile(env);
+        maps = new MapKeeper(env, platform::mapFolder, mapsFile.read(), mapsFile::save, () -> urgent = true);
+        admin = new AdminCalls(env, leadership, founding, rescue, drainFile, maps, reports::describe);
         reach = new Reach(env, platform);
         if (settings.gateway()) {
             reach.start();
@@ -183,6 +187,10 @@ public final class Agent implements Actor {
         }
         if (message.getLedger().hasSpaces()) {
             broker.onMessage(from.node(), message.getLedger().getSpaces());
+            return;
+        }
+        if (message.hasMapPull()) {
+            maps.onMessage(from, message.getMapPull());
             return;
         }
         if (message.hasRescue()) {
@@ -262,6 +270,7 @@ public final class Agent implements Actor {
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());
             sourcesFile.save(next.getSources());
+            maps.onOrders(next.getMaps());
             if (next.hasDrained()) {
                 drainFile.onWord(border.cluster(), next.getDrained());
             }
@@ -299,6 +308,7 @@ public final class Agent implements Actor {
     private void tick(long dueNanos) {
         levelGauge.accept(env.level().current());
         rescue.tick(!leadership.isLost());
+        maps.tick();
         long now = env.nanos();
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
         if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {
@@ -347,6 +357,7 @@ public final class Agent implements Actor {
                 .setComplaint(admin.complaint())
                 .setLateNanos(Math.max(0, lateNanos));
         reports.addTo(beat, now);
+        maps.report().ifPresent(beat::setMaps);
         return beat;
     }
 

@@ -1,5 +1,7 @@
 package io.starling.cluster.agent;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.storage.Records;
 import java.io.UncheckedIOException;
@@ -18,6 +20,14 @@ final class RecordFile {
         }
         try (Disk.File file = disk.open(name)) {
             return Objects.requireNonNullElse(new Records.Reader(file, 0).next(), ByteBuffer.allocate(0));
+        }
+    }
+
+    static <T> T parse(Disk disk, String name, Parser<T> parser) {
+        try {
+            return parser.parseFrom(read(disk, name));
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The file " + name + " in " + disk.place() + " cannot be read.", e);
         }
     }
 

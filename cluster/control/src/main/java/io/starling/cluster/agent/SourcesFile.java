@@ -1,6 +1,5 @@
 package io.starling.cluster.agent;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.state.SourceNames;
@@ -19,12 +18,7 @@ final class SourcesFile {
 
     SourcesFile(Env env) {
         this.env = env;
-        try {
-            names = SourceNames.of(RegisteredSources.parseFrom(RecordFile.read(env.disk(), NAME)));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException(
-                    "The file " + NAME + " in " + env.disk().place() + " cannot be read.", e);
-        }
+        names = SourceNames.of(RecordFile.parse(env.disk(), NAME, RegisteredSources.parser()));
     }
 
     SourceNames names() {

@@ -1,5 +1,7 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.wire.MapReport;
+import io.starling.cluster.maps.MapPlanner;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -36,6 +38,7 @@ final class Planner {
     final Drains drains;
     final Stops stops;
     final Upgrades upgrades;
+    final MapPlanner maps;
     final Pace pace = new Pace();
     Fullness fullness = Fullness.UNKNOWN;
 
@@ -82,6 +85,7 @@ final class Planner {
         drains = new Drains(configuration, roll, this);
         stops = new Stops(configuration, this);
         upgrades = new Upgrades(configuration, roll, level);
+        maps = new MapPlanner(configuration, node -> roll.of(node).map(contact -> contact.beat().getMaps()).orElse(MapReport.getDefaultInstance()));
     }
 
     /** Whether each member has been heard from, or found to be silent. */
@@ -145,6 +149,7 @@ final class Planner {
         views.relays().plan(change, situation);
         regions.plan(change, views.relays(), pace.lateness(), nowNanos);
         outage.review(change, regions.round);
+        maps.plan(change, news.getSnapshot(), nowNanos);
         advice.setGrowthLimit(fullness.growthLimit()).addAllVoters(voters.wanted(situation));
         voters.successor(membership.links(), news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
                 .or(() -> voters.betterConnected(

@@ -402,6 +402,7 @@ final class Term {
                 .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                 .addAllVoters(news.getVotersList());
         spaces.onlyDefault().ifPresent(poll::setOnlyDefault);
+        planner.maps.ordersFor(node).ifPresent(poll::setMaps);
         roll.of(node)
                 .filter(contact -> contact.beat().getSources() != sources.hash())
                 .ifPresent(contact -> poll.setSources(sources.all()));

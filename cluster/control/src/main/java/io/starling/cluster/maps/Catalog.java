@@ -1,5 +1,7 @@
 package io.starling.cluster.maps;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.MapEntry;
 import io.starling.model.Limits;
@@ -9,8 +11,24 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Which maps there are, and which wishes may change that. */
-record Catalog(MapCatalog stored) {
+final class Catalog {
     private static final int MOST_DELETED = 256;
+
+    private final MapCatalog stored;
+    private final Map<Name, MapEntry> byName = new HashMap<>();
+    private final MapEntry absent;
+
+    private record Name(int space, String name) {}
+
+    Catalog(MapCatalog stored) {
+        this.stored = stored;
+        stored.getEntriesList().forEach(entry -> byName.put(new Name(entry.getSpace(), entry.getName()), entry));
+        absent = MapEntry.newBuilder().setVersion(stored.getFloor()).build();
+    }
+
+    MapCatalog stored() {
+        return stored;
+    }
 
     long version() {
         return stored.getVersion();
@@ -22,10 +40,7 @@ record Catalog(MapCatalog stored) {
 
     /** One without a file, if there is no such map. */
     MapEntry entry(int space, String name) {
-        return stored.getEntriesList().stream()
-                .filter(entry -> entry.getSpace() == space && entry.getName().equals(name))
-                .findAny()
-                .orElseGet(() -> MapEntry.newBuilder().setVersion(stored.getFloor()).build());
+        return byName.getOrDefault(new Name(space, name), absent);
     }
 
     /** Whether its name is as its caller saw it. Granting it ends that, so no wish is granted twice. */

@@ -25,7 +25,7 @@ final class MapFetcher {
     private final MapFolder folder;
     private final ChunkFetch chunks;
 
-    /** What the leader last said of the files that this node lacks. */
+    /** What the leader last said of the files that this node lacks, and that some other may have. */
     private List<MapSpread> lacking = List.of();
 
     private @Nullable Fetch fetch;
@@ -52,16 +52,16 @@ final class MapFetcher {
 
     /** Why nobody should wait for this node, or empty. */
     String trouble() {
-        return !failure.isEmpty() || env.nanos() - advancedNanos < STUCK_NANOS ? failure : "it gets no further with fetching it";
+        return !failure.isEmpty() || lacking.isEmpty() || env.nanos() - advancedNanos < STUCK_NANOS ? failure : "it gets no further with fetching it";
     }
 
     /** Comes with each poll. */
     void onSpreads(List<MapSpread> spreads) {
         boolean wasIdle = lacking.isEmpty();
-        lacking = spreads.stream().filter(spread -> env.maps().find(spread.getFile().getHash()).isEmpty()).toList();
+        lacking = spreads.stream().filter(spread -> !spread.getLost() && env.maps().find(spread.getFile().getHash()).isEmpty()).toList();
         failure = lacking.isEmpty() ? "" : failure;
-        boolean queued = fetch == null && lacking.stream().anyMatch(spread -> spread.getHolders() > 0 && spread.getSource().isEmpty());
-        if (wasIdle || queued || !folder.isRead()) {
+        boolean queued = folder.isRead() && fetch == null && lacking.stream().allMatch(spread -> spread.getSource().isEmpty());
+        if (wasIdle || queued) {
             advancedNanos = env.nanos();
         }
         if (fetch != null) {
@@ -86,7 +86,7 @@ final class MapFetcher {
 
     private void follow(Fetch own) {
         Optional<MapSpread> told = lacking.stream()
-                .filter(spread -> spread.getFile().equals(own.spread.getFile()) && spread.getHolders() > 0)
+                .filter(spread -> spread.getFile().equals(own.spread.getFile()))
                 .findAny();
         if (told.isEmpty()) {
             own.draft.discard();

@@ -1,5 +1,7 @@
 package io.starling.cluster.maps;
 
+import java.io.IOException;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -32,6 +34,9 @@ final class MapFolder {
     private static final long CHECK_NANOS_PER_BYTE = 1_000;
     /** Maps leave the ledger a tenth of the disk, or this. */
     private static final long MOST_MARGIN_BYTES = 1L << 30;
+
+    /** One long sync of a whole file would hold up the ledger's. */
+    private static final long SYNC_BYTES = 4 << 20;
 
     private static final String ENDING = ".map";
 
@@ -133,7 +138,7 @@ final class MapFolder {
             if (over) {
                 return;
             }
-            work(job, done -> then.accept(done), failure -> {
+            work(job, then, failure -> {
                 if (!over) {
                     discard();
                     onFailure.accept(failure);
@@ -156,7 +161,7 @@ final class MapFolder {
         });
     }
 
-    /** The file goes first on the lane, so a draft that is finished meanwhile stays. */
+    /** A draft of the same file may be finished on the lane just before it is erased. */
     private void remove(RoadMap map) {
         maps.remove(map.hash());
         upkeeps.remove(map.hash());
@@ -178,7 +183,7 @@ final class MapFolder {
                         outcome.set(() -> onFailure.accept(failure));
                     }
                 },
-                () -> java.util.Objects.requireNonNull(outcome.get()).run());
+                () -> Objects.requireNonNull(outcome.get()).run());
     }
 
     // The rest is for the lane.
@@ -210,7 +215,7 @@ final class MapFolder {
         MapRules.checkSize(Math.max(1, offset + piece.size()));
         Disk folder = disk.get();
         if (folder.freeBytes() - piece.size() < Math.min(MOST_MARGIN_BYTES, folder.capacityBytes() / 10)) {
-            throw new UncheckedIOException("its disk is too full", new java.io.IOException());
+            throw new UncheckedIOException("its disk is too full", new IOException());
         }
         try (Disk.File file = folder.open(name)) {
             file.write(offset, piece.asReadOnlyByteBuffer());

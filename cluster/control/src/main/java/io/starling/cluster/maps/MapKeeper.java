@@ -1,5 +1,6 @@
 package io.starling.cluster.maps;
 
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
@@ -29,10 +30,10 @@ public final class MapKeeper {
     private static final long CURRENT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
     final Env env;
-    final Wishes wishes;
     /** The spaces of the puts that are being received, once for each. */
-    final List<Integer> uploads = new java.util.ArrayList<>();
+    final List<Integer> uploads = new ArrayList<>();
 
+    private final Wishes wishes;
     private final Supplier<Disk> disk;
     private final Consumer<MapCatalog> remember;
     private final Runnable onNews;
@@ -51,7 +52,7 @@ public final class MapKeeper {
      */
     public MapKeeper(Env env, Supplier<Disk> disk, MapCatalog remembered, Consumer<MapCatalog> remember, Runnable onNews) {
         this.env = env;
-        this.disk = Suppliers.memoize(disk::get);
+        this.disk = Suppliers.memoize(disk::get)::get;
         this.remember = remember;
         this.onNews = onNews;
         wishes = new Wishes(env);
@@ -107,6 +108,7 @@ public final class MapKeeper {
         Set<Long> needed = needed();
         var report = MapReport.newBuilder()
                 .setVersion(catalog.version())
+                .setRead(folder != null && folder.isRead())
                 .addAllHeld(env.maps().all().stream().map(RoadMap::hash).filter(needed::contains).toList())
                 .setTrouble(fetcher == null ? "" : fetcher.trouble())
                 .addAllWishes(wishes.entries());

@@ -100,14 +100,14 @@ public final class MapPlanner {
     }
 
     /** For the status, each as a line of its map's space. */
-    public Stream<String> problems() {
+    public List<String> problems() {
         return new Catalog(configuration.maps()).maps().flatMap(entry -> Stream.ofNullable(spreads.get(entry.getFile().getHash()))
                 .flatMap(spread -> problem(entry.getName(), spread).stream())
-                .map(line -> SpacePrefix.line(entry.getSpace(), line)));
+                .map(line -> SpacePrefix.line(entry.getSpace(), line))).toList();
     }
 
     private static Optional<String> problem(String map, Spread spread) {
-        if (spread.holders.isEmpty() && spread.lacking.stream().allMatch(Member::hasTrouble)) {
+        if (spread.told.getLost()) {
             return Optional.of("No running node has the map " + map + ". Put it again with `starling maps put`.");
         }
         return spread.lacking.stream()
@@ -148,7 +148,7 @@ public final class MapPlanner {
             for (int i = 0; i < Math.min(lacking.size(), TAKERS_PER_HOLDER * holders.size()); i++) {
                 sources.put(lacking.get(i).name, holders.get(Math.floorMod(i + nowNanos / TURN_NANOS, holders.size())).name);
             }
-            var told = MapSpread.newBuilder().setFile(file).setHolders(holders.size()).setLacking(lacking.size());
+            var told = MapSpread.newBuilder().setFile(file).setLost(holders.isEmpty() && lacking.stream().allMatch(member -> member.report.getRead())).setLacking(lacking.size());
             return new Spread(told, holders, lacking, sources);
         });
     }

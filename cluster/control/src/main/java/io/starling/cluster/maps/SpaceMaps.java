@@ -1,5 +1,6 @@
 package io.starling.cluster.maps;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
@@ -43,15 +44,13 @@ final class SpaceMaps implements MapPort {
             reply.unavailable(NOT_CURRENT);
             return;
         }
-        Catalog catalog = keeper.catalog();
-        reply.done(MapList.newBuilder()
-                .setVersion(Math.max(1, catalog.version()))
-                .addAllMaps(catalog.maps()
-                        .filter(entry -> entry.getSpace() == space)
-                        .sorted(Comparator.comparing(MapEntry::getName))
-                        .map(this::describe)
-                        .toList())
-                .build());
+        long version = Math.max(1, keeper.catalog().version());
+        reply.done(MapList.newBuilder().setVersion(version).addAllMaps(known()).build());
+    }
+
+    @Override
+    public List<MapInfo> known() {
+        return keeper.catalog().maps().filter(entry -> entry.getSpace() == space).sorted(Comparator.comparing(MapEntry::getName)).map(this::describe).toList();
     }
 
     /** An absent map is deleted too, since a put of it may be on its way. */
@@ -84,13 +83,10 @@ final class SpaceMaps implements MapPort {
         return keeper.env.level().current() < Level.SEVEN;
     }
 
-    /** A caller who does not say what it saw has seen no more than this node knew when its call arrived. */
+    /** No acknowledged change that a caller has seen is newer than what this node knew when the call arrived. */
     private MapEntry.Builder wishFor(String name, long seen) {
         long known = Math.max(1, keeper.catalog().version());
-        if (seen < 0 || (seen > known && seen > keeper.env.wallMicros() + MOST_AHEAD_MICROS)) {
-            throw new BadInput("seen is no version of a list of maps");
-        }
-        return MapEntry.newBuilder().setSpace(space).setName(name).setVersion(seen == 0 ? known : seen);
+        return MapEntry.newBuilder().setSpace(space).setName(name).setVersion(seen <= 0 ? known : Math.min(seen, known));
     }
 
     private MapInfo describe(MapEntry entry) {
@@ -102,7 +98,7 @@ final class SpaceMaps implements MapPort {
                 .setBytes(file.getBytes());
         keeper.orders().getSpreadsList().stream()
                 .filter(spread -> spread.getFile().equals(file))
-                .forEach(spread -> info.setNodesLacking(spread.getLacking()).setLost(spread.getHolders() == 0));
+                .forEach(spread -> info.setNodesLacking(spread.getLacking()).setLost(spread.getLost()));
         return info.build();
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.copies.ChunkFetch;
 import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -18,24 +19,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a peer's catalog for an image that this node's does not cover, and serves its own, a chunk for each ask. */
 final class CatalogRepair {
-    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(16);
+    private static final long KEPT_NANOS = ChunkFetch.MOST_PATIENCE_NANOS;
     private static final int MOST_TRANSFERS = 16;
 
     private final Env env;
     private final Env.Lane lane;
     private final FenceStore store;
+    private final ChunkFetch chunks;
     private final List<Waiting> waiting = new ArrayList<>();
     private final Map<String, Transfer> transfers = new HashMap<>();
     private @Nullable Fetch fetch;
-    /** It doubles with each fetch that is given up, in case the link is just slow. */
-    private long patienceNanos = LEAST_PATIENCE_NANOS;
     /** A copy was found wrong, and the catalog may be why. */
     private boolean suspect;
 
@@ -48,8 +46,6 @@ final class CatalogRepair {
         final String source;
         final long token;
         final List<StoredEdition> editions = new ArrayList<>();
-        long askedNanos;
-        boolean whole;
         Catalog catalog = new Catalog();
 
         Fetch(List<Waiting> served, String source, long token) {
@@ -63,6 +59,7 @@ final class CatalogRepair {
         this.env = env;
         this.lane = lane;
         this.store = store;
+        chunks = new ChunkFetch(env, this::send);
     }
 
     /** Tells the task whether the catalog has come to cover a table from this source. If so, it stays so until the install. */
@@ -90,8 +87,7 @@ final class CatalogRepair {
 
     void tick() {
         transfers.values().removeIf(transfer -> env.nanos() - transfer.askedNanos > KEPT_NANOS);
-        if (fetch != null && !fetch.whole && env.nanos() - fetch.askedNanos > patienceNanos) {
-            patienceNanos = Math.min(KEPT_NANOS, 2 * patienceNanos);
+        if (fetch != null && chunks.giveUpIfLate()) {
             end(fetch);
         }
     }
@@ -118,13 +114,12 @@ final class CatalogRepair {
 
     void onChunk(EditionsChunk chunk) {
         Fetch own = fetch;
-        if (own == null || own.whole || !chunk.getAsk().equals(askOf(own))) {
+        if (own == null || !chunks.take(chunk.getAsk().getToken(), chunk.getAsk().getAfter())) {
             return;
         }
         own.editions.addAll(chunk.getPart().getEditionsList());
-        own.whole = chunk.getPart().hasHead();
-        if (own.whole) {
-            patienceNanos = LEAST_PATIENCE_NANOS;
+        if (chunk.getPart().hasHead()) {
+            chunks.onWhole();
             lane.submit(() -> own.catalog = new Catalog(chunk.getPart().getHead(), own.editions), () -> {
                 merge(own.catalog);
                 if (own.served.isEmpty() && store.catalog.step() < own.catalog.step()) {
@@ -174,16 +169,11 @@ final class CatalogRepair {
     }
 
     private void ask(Fetch own) {
-        own.askedNanos = env.nanos();
-        var message = LedgerMessage.newBuilder()
-                .setFenceRepair(FenceRepair.newBuilder().setEditionsAsk(askOf(own)));
-        Mail.toLedger(env, own.source, message);
+        chunks.ask(own.source, own.token, own.editions.size());
     }
 
-    private static EditionsAsk askOf(Fetch own) {
-        return EditionsAsk.newBuilder()
-                .setToken(own.token)
-                .setAfter(own.editions.size())
-                .build();
+    private void send(String source, long token, long after) {
+        var ask = EditionsAsk.newBuilder().setToken(token).setAfter((int) after);
+        Mail.toLedger(env, source, LedgerMessage.newBuilder().setFenceRepair(FenceRepair.newBuilder().setEditionsAsk(ask)));
     }
 }

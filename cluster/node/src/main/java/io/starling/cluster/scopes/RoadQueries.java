@@ -38,6 +38,7 @@ final class RoadQueries implements QueryPort {
             regions.query(query, reply);
             return;
         }
+        check(query);
         find(mapOf(query), reply).map(map -> new RoadQuery(query, map)).ifPresent(tied -> regions.query(tied.forRegions, reply.after(tied::forCaller)));
     }
 

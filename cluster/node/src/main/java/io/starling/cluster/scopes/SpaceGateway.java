@@ -1,5 +1,8 @@
 package io.starling.cluster.scopes;
 
+import io.starling.api.v1.MapInfo;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.MapPort;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
@@ -45,7 +48,8 @@ public final class SpaceGateway implements SpacePort {
         this.queries = queries;
         this.admin = admin;
         accounts = writes.spaces().accounts;
-        ofDefault = new Ports(writes, queries, admin, fences(SpacePrefix.DEFAULT), this);
+        ofDefault = ports(SpacePrefix.DEFAULT, writes, queries);
+        admin.followSpaces(accounts::isDeleted);
     }
 
     public Ports ofDefault() {
@@ -57,12 +61,7 @@ public final class SpaceGateway implements SpacePort {
         return accounts.named(name)
                 .map(account -> account.number == SpacePrefix.DEFAULT
                         ? ofDefault
-                        : new Ports(
-                                new SpaceWrites(writes, account, admin),
-                                new SpaceQueries(queries, account, this),
-                                admin,
-                                fences(account.number),
-                                this));
+                        : ports(account.number, new SpaceWrites(writes, account, admin), new SpaceQueries(queries, account, this)));
     }
 
     @Override
@@ -147,6 +146,13 @@ public final class SpaceGateway implements SpacePort {
     }
 
     @Override
+    public List<MapInfo> allMaps() {
+        return accounts.all().stream()
+                .flatMap(account -> admin.maps(account.number).known().stream().map(map -> map.toBuilder().setSpace(account.name()).build()))
+                .toList();
+    }
+
+    @Override
     public ClusterStatus show(ClusterStatus status, Sight sight) {
         return new ShownStatus(accounts, sight).of(status);
     }
@@ -156,6 +162,11 @@ public final class SpaceGateway implements SpacePort {
         return isCurrent()
                 ? account.end()
                 : Optional.of(queries.unready().map(Unready::reason).orElse(NOT_CURRENT));
+    }
+
+    private Ports ports(int space, WritePort ownWrites, QueryPort regions) {
+        MapPort maps = admin.maps(space);
+        return new Ports(ownWrites, new RoadQueries(regions, maps), admin, fences(space), maps, this);
     }
 
     private FencePort fences(int space) {

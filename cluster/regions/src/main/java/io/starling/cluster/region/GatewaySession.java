@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.parts.Install;
 import io.starling.cluster.parts.PartCensus;
@@ -286,8 +287,12 @@ final class GatewaySession implements FrameSender.Parts {
         region.begin();
         long flags = (install.once ? ONCE : 0) | (install.lean ? PartialSink.LEAN_MOVES : 0);
         flags |= install.namesLeavers ? PartialSink.NAMED_LEAVERS : 0;
-        part.start(install, bytes, region, (long) number << NUMBER_SHIFT | flags | part.id);
+        boolean started = part.start(install, bytes, region, (long) number << NUMBER_SHIFT | flags | part.id);
         region.endQueryWork();
+        if (!started) {
+            evict(part.id, Kind.REFUSED, PartialEntries.LACKS_MAP);
+            return;
+        }
         long mostBytes = (long) part.k * region.longestMemberBytes();
         await(part, mostBytes > QueryRoom.LARGE_BYTES ? mostBytes : 0);
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One slot of a gateway's table at a host: the query that runs in it, and the one that waits to replace that. */
 final class HostedPart {
     private static final long NO_SUBSCRIBER = -1;
+    private static final int NO_MAP = -1;
 
     /** The id of its newest install. */
     long id;
@@ -36,20 +37,28 @@ final class HostedPart {
     /** In place of the handle, for a part that follows the region's tags. */
     private long tagSubscriber = NO_SUBSCRIBER;
 
-    /** @param bytes the array that the install was read from */
-    void start(Install install, byte[] bytes, HostedRegion in, long tag) {
+    /**
+ * Returns false if it is by road, and the node lacks its map.
+ *
+ * @param bytes the array that the install was read from
+ */
+    boolean start(Install install, byte[] bytes, HostedRegion in, long tag) {
         if (install.tags) {
             k = 0;
             tagSubscriber = tag;
             in.index.tagWatches.add(tag);
             region = in;
         } else if (region == null) {
-            handle = watch(install, bytes, in.index, tag);
+            handle = watch(install, bytes, in, tag);
+            if (handle == NO_MAP) {
+                return false;
+            }
             region = in;
         } else {
             in.index.move(handle, install.lonE7, install.latE7, install.reachMeters, tag);
         }
         in.onNewWork();
+        return true;
     }
 
     void pull() {
@@ -69,11 +78,15 @@ final class HostedPart {
         region = null;
     }
 
-    private int watch(Install install, byte[] bytes, RegionIndex index, long tag) {
+    private int watch(Install install, byte[] bytes, HostedRegion in, long tag) {
+        RegionIndex index = in.index;
         Query.Builder query = parse(install, bytes);
         k = query.getNearest().getK();
         if (query.hasNearest()) {
             query.getNearestBuilder().setLon(Degrees.fromE7(install.lonE7)).setLat(Degrees.fromE7(install.latE7));
+            if (query.getNearest().hasRoad()) {
+                return in.maps.find(query.getNearest().getRoad().getMap()).map(map -> index.watch(query.build(), map, install.reachMeters, tag)).orElse(NO_MAP);
+            }
             return index.watch(query.build(), install.reachMeters, true, tag);
         }
         int handle = install.polygons(bytes).isEmpty()

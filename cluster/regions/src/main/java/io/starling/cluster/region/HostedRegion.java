@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import io.starling.cluster.env.RoadMaps;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.RegionFeed;
 import io.starling.cluster.feed.RegionSink;
@@ -20,6 +21,7 @@ final class HostedRegion implements RegionSink {
     final long id;
     final RegionIndex index;
     final RegionMeter meter;
+    final RoadMaps maps;
 
     private final Env env;
     private final Box box;
@@ -34,6 +36,7 @@ final class HostedRegion implements RegionSink {
         this.id = id;
         this.box = box;
         this.feed = feed;
+        maps = env.maps();
         index = new RegionIndex(box, room);
         meter = new RegionMeter(index, env.nanos());
     }

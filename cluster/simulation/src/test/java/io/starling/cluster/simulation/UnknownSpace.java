@@ -37,6 +37,7 @@ final class UnknownSpace implements InvocationHandler {
                 refusing(QueryPort.class, node.queries(), space),
                 node.admin(),
                 refusing(FencePort.class, node.fences(), space),
+                node.maps(),
                 node.spaces());
     }
 

@@ -1,5 +1,7 @@
 package io.starling.server.api.grpc;
 
+import io.starling.api.v1.MapInfo;
+import java.util.List;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
@@ -13,6 +15,7 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     private final AtomicBoolean wantsPart = new AtomicBoolean();
     private volatile WritePort.@Nullable Export export;
+    private volatile List<MapInfo> maps = List.of();
 
     ExportCall(Start start) {
         super(start);
@@ -20,7 +23,9 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     @Override
     void answer(ExportRequest request) {
-        export = request.getAllSpaces() && scope.spansAll()
+        boolean all = request.getAllSpaces() && scope.spansAll();
+        maps = all ? scope.ports.spaces().allMaps() : scope.ports.maps().known();
+        export = all
                 ? scope.ports.spaces().exportAll()
                 : scope.ports.writes().export();
         wantsPart.set(true);
@@ -45,10 +50,8 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     private void sendPart(ExportPart part) {
         if (Exports.isLast(part)) {
-            send(
-                    scope.space.equals(SpaceRules.DEFAULT)
-                            ? part
-                            : part.toBuilder().setSpace(scope.space).build());
+            ExportPart.Builder last = part.toBuilder().addAllMaps(maps);
+            send((scope.space.equals(SpaceRules.DEFAULT) ? last : last.setSpace(scope.space)).build());
             finish();
         } else {
             send(part);

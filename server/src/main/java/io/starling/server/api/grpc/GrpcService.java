@@ -1,5 +1,8 @@
 package io.starling.server.api.grpc;
 
+import io.starling.api.v1.DeleteMapReply;
+import io.starling.api.v1.DeleteMapRequest;
+import io.starling.model.MapRules;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
@@ -192,6 +195,9 @@ public final class GrpcService {
                         Role.OPERATOR,
                         (request, call) -> ports.spaces().list(call.reply(list -> answer(call, list)))),
                 unary(StarlingGrpc.getDeleteSpaceMethod(), Role.OPERATOR, this::deleteSpace),
+                method(StarlingGrpc.getPutMapMethod(), Role.ADMIN, PutMapCall::new),
+                unary(StarlingGrpc.getListMapsMethod(), Role.READ, (request, call) -> call.scope.ports.maps().list(call.reply(list -> answer(call, list)))),
+                unary(StarlingGrpc.getDeleteMapMethod(), Role.ADMIN, GrpcService::deleteMap),
                 unary(StarlingGrpc.getInitMethod(), Role.OPERATOR, this::init),
                 unary(StarlingGrpc.getUpgradeMethod(), Role.OPERATOR, this::upgrade),
                 unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
@@ -241,6 +247,17 @@ public final class GrpcService {
                 answer(call, DeleteSpaceReply.getDefaultInstance());
             } else {
                 call.fail(Status.NOT_FOUND, SpaceRules.unknown(request.getName()));
+            }
+        }));
+    }
+
+    private static void deleteMap(DeleteMapRequest request, Call<?> call) {
+        MapRules.checkName(request.getName());
+        call.scope.ports.maps().delete(request.getName(), request.getSeen(), call.reply(existed -> {
+            if (existed) {
+                answer(call, DeleteMapReply.getDefaultInstance());
+            } else {
+                call.fail(Status.NOT_FOUND, MapRules.unknown(request.getName()));
             }
         }));
     }

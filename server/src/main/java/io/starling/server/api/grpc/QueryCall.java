@@ -34,9 +34,9 @@ final class QueryCall<T> extends SingleCall<T> {
     static QueryCall<QueryList> ofAll(Start start, QueryPort queries) {
         return new QueryCall<>(start, (call, list) -> {
             QueryRules.checkKnown("the list", list);
-            var batch = new QueryBatch();
+            var batch = new QueryBatch(queries);
             list.getQueriesList().forEach(query -> batch.add(() -> checked(query)));
-            batch.ask(queries, call.sending(false, answers -> new BatchParts(batch, answers)));
+            batch.ask(call.sending(false, answers -> new BatchParts(batch, answers)));
         });
     }
 

@@ -14,12 +14,17 @@ import java.util.function.Supplier;
 public final class QueryBatch {
     private final List<Entry> entries = new ArrayList<>();
     private final List<Query> valid = new ArrayList<>();
+    private final QueryPort port;
 
     /** A query with the place of its answer, or else why it has none. */
     public record Entry(Query query, int answer, String error) {
         public boolean isValid() {
             return answer >= 0;
         }
+    }
+
+    public QueryBatch(QueryPort port) {
+        this.port = port;
     }
 
     /** Takes what reads and checks the next query. */
@@ -29,6 +34,7 @@ public final class QueryBatch {
         }
         try {
             Query query = checked.get();
+            port.check(query);
             entries.add(new Entry(query, valid.size(), ""));
             valid.add(query);
         } catch (BadInput bad) {
@@ -40,7 +46,7 @@ public final class QueryBatch {
         return entries;
     }
 
-    public void ask(QueryPort port, Reply<List<Answers>> reply) {
+    public void ask(Reply<List<Answers>> reply) {
         if (valid.isEmpty()) {
             reply.done(List.of());
         } else {

@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import io.starling.cluster.port.QueryPort;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.Query;
@@ -55,8 +56,8 @@ final class ReadCalls {
 
     void queryAll(Exchange exchange) {
         exchange.read(new WholeBody(exchange, lines -> {
-            QueryBatch batch = readBatch(lines, new BadLines(exchange.workers));
-            batch.ask(exchange.ports().queries(), exchange.reply(answers -> {
+            QueryBatch batch = readBatch(exchange.ports().queries(), lines, new BadLines(exchange.workers));
+            batch.ask(exchange.reply(answers -> {
                 if (!exchange.memory.addAnswer(QueryBatch.heldBytes(answers))) {
                     throw Refusal.unavailable(exchange.memory.refusal());
                 }
@@ -74,8 +75,8 @@ final class ReadCalls {
         }));
     }
 
-    private static QueryBatch readBatch(byte[] lines, BadLines badLines) {
-        var batch = new QueryBatch();
+    private static QueryBatch readBatch(QueryPort port, byte[] lines, BadLines badLines) {
+        var batch = new QueryBatch(port);
         try {
             // This charset keeps the bytes as they are, so that bad UTF-8 is found in its own line.
             new String(lines, StandardCharsets.ISO_8859_1)

@@ -18,7 +18,7 @@ final class MemberFields {
     int speedClass;
     boolean marked;
 
-    /** It has values that its query includes. */
+    /** It has values that its query includes, or a cost by road. */
     boolean including;
 
     private int labelsStart;
@@ -55,6 +55,7 @@ final class MemberFields {
                         Member.MARKS_FIELD_NUMBER,
                         Member.FIELDS_FIELD_NUMBER,
                         Member.SPEED_FIELD_NUMBER,
+Member.ROAD_SECONDS_FIELD_NUMBER, Member.ROAD_METERS_FIELD_NUMBER,
                         Member.HEADING_FIELD_NUMBER -> {
                     marked |= field.number() == Member.MARKS_FIELD_NUMBER;
                     including |= field.number() >= Member.FIELDS_FIELD_NUMBER;

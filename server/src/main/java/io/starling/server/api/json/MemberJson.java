@@ -18,6 +18,8 @@ final class MemberJson {
     private static final byte[] FIELDS = ascii(",\"fields\":{");
     private static final byte[] SPEED = ascii(",\"speed\":");
     private static final byte[] HEADING = ascii(",\"heading\":");
+    private static final byte[] ROAD_SECONDS = ascii(",\"roadSeconds\":");
+    private static final byte[] ROAD_METERS = ascii(",\"roadMeters\":");
     private static final byte[] SPEED_CLASS = ascii(",\"speedClass\":");
     private static final byte[] AGE = ascii(",\"ageMs\":");
 
@@ -57,6 +59,8 @@ final class MemberJson {
                 case Member.FIELDS_FIELD_NUMBER -> fields(field.inside(), out.add(FIELDS));
                 case Member.SPEED_FIELD_NUMBER -> out.add(SPEED).number(field.doubleValue());
                 case Member.HEADING_FIELD_NUMBER -> out.add(HEADING).number(field.doubleValue());
+                case Member.ROAD_SECONDS_FIELD_NUMBER -> out.add(ROAD_SECONDS).number(field.doubleValue());
+                case Member.ROAD_METERS_FIELD_NUMBER -> out.add(ROAD_METERS).number(field.doubleValue());
                 default -> {}
             }
         }

@@ -1,5 +1,7 @@
 package io.starling.server.api.json;
 
+import io.starling.api.v1.Road;
+import io.starling.model.MapRules;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
@@ -20,7 +22,8 @@ public final class QueryReader {
     };
 
     private static final FieldNames QUERY = new FieldNames(NAMES);
-    private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters");
+    private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters", "road");
+    private static final FieldNames ROAD = new FieldNames("map", "by", "max");
     private static final FieldNames CIRCLE = new FieldNames("lon", "lat", "meters");
     private static final FieldNames FILTER = new FieldNames("all", "any", "none", "where");
     private static final FieldNames RANGE = new FieldNames("min", "max");
@@ -101,11 +104,25 @@ public final class QueryReader {
                 case "lon" -> nearest.setLon(in.number());
                 case "lat" -> nearest.setLat(in.number());
                 case "k" -> nearest.setK((int) in.whole(1, Limits.K));
+                case "road" -> nearest.setRoad(road(in));
                 default -> nearest.setMaxMeters(in.number());
             }
         });
         in.require(NEAREST, seen, NEAREST.bit("k"));
         return nearest.build();
+    }
+
+    private static Road road(JsonInput in) throws IOException {
+        Road.Builder road = Road.newBuilder();
+        long seen = in.object(ROAD, name -> {
+            switch (name) {
+                case "map" -> road.setMap(in.text());
+                case "by" -> road.setBy(MapRules.by(in.text()));
+                default -> road.setMax(in.number());
+            }
+        });
+        in.require(ROAD, seen, ROAD.bit("map"));
+        return road.build();
     }
 
     private static Circle circle(JsonInput in) throws IOException {

@@ -69,6 +69,9 @@ public final class ResultWriter {
         }
         json.writeStartObject();
         snapshot(snapshot, stale);
+        if (query.getNearest().hasRoad()) {
+            road(part);
+        }
         if (query.getCount()) {
             count(count);
         } else {
@@ -90,6 +93,16 @@ public final class ResultWriter {
     /** In place of the members, for a query that counts. */
     public void count(long members) throws IOException {
         json.writeNumberField("count", members);
+    }
+
+    private void road(Bytes answer) throws IOException {
+        for (Fields field = new Fields(answer.array(), answer.from(), answer.to()); field.next(); ) {
+            if (field.number() == Answer.MAP_FIELD_NUMBER) {
+                json.writeStringField("map", new String(field.bytes(), field.start(), field.end() - field.start(), StandardCharsets.US_ASCII));
+            } else if (field.number() == Answer.OFF_ROAD_FIELD_NUMBER) {
+                json.writeBooleanField("offRoad", true);
+            }
+        }
     }
 
     private void membersOf(Bytes answer, long snapshot, boolean measured) throws IOException {

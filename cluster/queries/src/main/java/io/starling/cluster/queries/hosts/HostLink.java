@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.hosts;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -48,6 +49,10 @@ public final class HostLink {
     public final Reported reported = new Reported();
 
     public final HostDelay delay;
+
+    /** Until when it is taken to lack a road map, if it has ever refused a part for that. */
+    public OptionalLong lacksMapUntilNanos = OptionalLong.empty();
+
 
     /** An array of just this link, which nobody may change. */
     public final HostLink[] alone = {this};

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.plans;
 
+import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.cuts.Strain;
@@ -36,6 +37,7 @@ final class Resting {
     enum Cause {
         HOST_TIME("%s is short of time, and this is among its dearest queries."),
         HOST_MEMORY("%s has no memory for more queries."),
+        HOST_MAP("%s does not have the map yet."),
         HOST_LATE("%s is too far behind."),
         GATEWAY_TIME("The gateway is short of time, and this is among its dearest queries.");
 
@@ -108,6 +110,9 @@ final class Resting {
             return;
         }
         placer.parts.end(part);
+        if (cause == Cause.HOST_MAP && goesToTwinWithMap(plan, route, nowNanos)) {
+            return;
+        }
         Trouble last = plan.trouble;
         long restNanos = last != null && nowNanos - last.endNanos < RELAPSE_NANOS
                 ? Math.min(MOST_REST_NANOS, Math.max(LEAST_RELAPSE_NANOS, 2 * last.restNanos))
@@ -152,6 +157,17 @@ final class Resting {
                 plans.add(plan);
             }
         }
+    }
+
+    /** A host that is new lacks the map for all its parts, so this is no relapse. */
+    private boolean goesToTwinWithMap(Plan plan, Route route, long nowNanos) {
+        route.link.lacksMapUntilNanos = OptionalLong.of(nowNanos + LEAST_RELAPSE_NANOS);
+        Twins twins = hosts.map().twinsOf(route.box);
+        Route twin = twins == null ? null : twins.find(other -> nowNanos - other.link.lacksMapUntilNanos.orElse(nowNanos) >= 0);
+        if (twin != null) {
+            publisher.relocate(plan, twin, Upset.RESTED);
+        }
+        return twin != null;
     }
 
     private void rest(Plan plan, Trouble trouble) {

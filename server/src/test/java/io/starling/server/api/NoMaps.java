@@ -1,0 +1,38 @@
+package io.starling.server.api;
+
+import io.starling.api.v1.MapInfo;
+import io.starling.api.v1.MapList;
+import io.starling.cluster.port.MapPort;
+import io.starling.cluster.port.Reply;
+import io.starling.roads.RoadMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The road maps of a made-up gateway. */
+final class NoMaps implements MapPort {
+    @Override
+    public Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void list(Reply<MapList> reply) {
+        reply.done(MapList.getDefaultInstance());
+    }
+
+    @Override
+    public List<MapInfo> known() {
+        return List.of();
+    }
+
+    @Override
+    public void delete(String name, long seen, Reply<Boolean> reply) {
+        reply.done(false);
+    }
+
+    @Override
+    public Optional<RoadMap> find(String name) {
+        return Optional.empty();
+    }
+}
