@@ -348,6 +348,48 @@ paths:
             application/json:
               schema: {type: object, properties: {deleted: {const: true}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/maps:
+    get:
+      operationId: listMaps
+      summary: Gives the space's road maps. Needs the role read.
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema: {type: object, properties: {maps: {type: array, items: {$ref: "#/components/schemas/Map"}}, version: {type: integer, format: int64}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/maps/{name}:
+    description: Needs the role admin, and level 7.
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}}
+      - {$ref: "#/components/parameters/Seen"}
+    put:
+      operationId: putMap
+      summary: Adds or replaces a road map.
+      requestBody:
+        description: What `starling maps build` has made, of up to 1 GiB.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The nodes have it, and every gateway goes by it.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Map"}
+        "409": {description: "The name has been put or deleted since seen, or else since the call began."}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteMap
+      summary: Removes a road map.
+      responses:
+        "200":
+          description: No gateway serves it any longer.
+          content:
+            application/json:
+              schema: {type: object, properties: {deleted: {const: true}}}
+        "409": {description: As for a put.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: status
@@ -581,6 +623,15 @@ components:
               shards: {type: array, items: {type: object}}
               regions: {type: array, items: {type: object}}
   schemas:
+    Map:
+      type: object
+      properties:
+        name: {type: string}
+        hash: {type: string, description: Stands for its content.}
+        profile: {enum: [car, bike, foot]}
+        bytes: {type: integer}
+        nodesLacking: {type: integer, description: How many running nodes have yet to fetch it.}
+        lost: {type: boolean, description: No running node has it.}
     SpaceLimits:
       type: object
       properties:
@@ -767,6 +818,15 @@ components:
             lat: {$ref: "#/components/schemas/Lat"}
             k: {type: integer, minimum: 1, maximum: 1000}
             maxMeters: {type: number, minimum: 0}
+            road:
+              type: object
+              description: Ranks by the cheapest way to the place. Not for a watch, nor with maxMeters or aheadSeconds.
+              required: [map, max]
+              additionalProperties: false
+              properties:
+                map: {type: string}
+                by: {enum: [seconds, meters], default: seconds}
+                max: {type: number, minimum: 0, description: "Up to 1,800 seconds or 30,000 metres."}
         circle:
           type: object
           required: [lon, lat, meters]
@@ -829,6 +889,8 @@ components:
           description: >-
             For nearest and circle, the distance from the centre, to 4 decimals. With aheadSeconds it is that of the
             predicted place. Equal distances rank by the id's UTF-8 bytes.
+        roadSeconds: {type: number, description: "A query by road ranks by this or the next, which have 3 decimals."}
+        roadMeters: {type: number}
         tags: {$ref: "#/components/schemas/Tags"}
         marks: {$ref: "#/components/schemas/Tags"}
         fields: {type: object, additionalProperties: {type: number}, description: "The 64-bit floats that were sent."}
@@ -853,6 +915,8 @@ components:
         count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
+        map: {type: string, description: "For a query by road, the hash of the map that it is exact for."}
+        offRoad: {const: true, description: Its place is over 200 m from any road.}
         objects: {$ref: "#/components/schemas/Objects"}
     FenceOp:
       type: object

@@ -168,10 +168,10 @@ export class Starling {
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
   }
 
-  #toResult({ snapshot, stale, objects = [], count }: SentResult): Result {
+  #toResult({ snapshot, stale, objects = [], count, map, offRoad }: SentResult): Result {
     const members = objects.map((sent) => toMember(sent, snapshot));
     stale ||= performance.now() >= this.#backlog.freshUntil(snapshot);
-    return { snapshot, stale, objects: members, count: count ?? members.length };
+    return { snapshot, stale, objects: members, count: count ?? members.length, ...(map && { map }), ...(offRoad && { offRoad }) };
   }
 
   async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry): Promise<WriteResult[]> {

@@ -77,8 +77,15 @@ export interface WriteResult {
   laterMayFit?: true;
 }
 
+/** Ranks a one-shot query by the cheapest way to its place on this map, up to `max` seconds or metres. */
+export interface Road {
+  map: string;
+  by?: 'seconds' | 'meters';
+  max: number;
+}
+
 export type Query = (
-  | { nearest: { lon: number; lat: number; k: number; maxMeters?: number } }
+  | { nearest: { lon: number; lat: number; k: number; maxMeters?: number; road?: Road } }
   | { circle: { lon: number; lat: number; meters: number }; count?: boolean; sampleOneIn?: number }
   | { within: object; count?: boolean; sampleOneIn?: number }
   | { ids: string[] }
@@ -95,6 +102,8 @@ export interface Member {
   epoch?: Counter;
   marks?: string[];
   meters?: number;
+  roadSeconds?: number;
+  roadMeters?: number;
   fields?: Record<string, number>;
   speed?: number;
   heading?: number;
@@ -114,6 +123,10 @@ export interface Result {
   readonly stale: boolean;
   readonly objects: readonly Member[];
   readonly count: number;
+  /** For a query by road, the hash of the map that it is exact for. */
+  readonly map?: string;
+  /** Its place is too far from any road to have objects. */
+  readonly offRoad?: true;
 }
 
 export type SentMember = Omit<Member, 'fixTime'> & { ageMs: number };
@@ -126,6 +139,8 @@ export interface SentResult {
   moved?: SentMember[];
   left?: string[];
   count?: number;
+  map?: string;
+  offRoad?: true;
 }
 
 export function toMember({ ageMs, ...fields }: SentMember, snapshot: number): Member {

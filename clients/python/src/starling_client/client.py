@@ -157,7 +157,8 @@ class Starling:
     def _to_result(self, answer: Any) -> Result:
         objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
         stale = answer["stale"] or time.monotonic() >= self._backlog.fresh_until(answer["snapshot"])
-        return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)))
+        return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)),
+                      map=answer.get("map"), off_road=answer.get("offRoad", False))
 
 
 def only_valid(results: list[WriteResult]) -> WriteResult:

@@ -77,11 +77,19 @@ class WriteResult(TypedDict, total=False):
     laterMayFit: bool
 
 
+class Road(TypedDict):
+    """Ranks a one-shot query by the cheapest way to its place on this map, up to `max` seconds or metres."""
+    map: str
+    by: NotRequired[Literal["seconds", "meters"]]
+    max: float
+
+
 class Nearest(TypedDict):
     lon: float
     lat: float
     k: int
     maxMeters: NotRequired[float]
+    road: NotRequired[Road]
 
 
 class Circle(TypedDict):
@@ -115,6 +123,8 @@ class Member(TypedDict):
     epoch: NotRequired[int]
     marks: NotRequired[list[str]]
     meters: NotRequired[float]
+    roadSeconds: NotRequired[float]
+    roadMeters: NotRequired[float]
     fields: NotRequired[dict[str, float]]
     speed: NotRequired[float]
     heading: NotRequired[float]
@@ -134,6 +144,10 @@ class Result:
     stale: bool
     objects: Sequence[Member]
     count: int
+    map: str | None = None
+    """For a query by road, the hash of the map that it is exact for."""
+    off_road: bool = False
+    """Its place is too far from any road to have objects."""
 
 
 def to_line(write: Write) -> str:

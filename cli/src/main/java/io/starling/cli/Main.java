@@ -1,6 +1,5 @@
 package io.starling.cli;
 
-import io.starling.cli.remote.MapsCommand;
 import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
@@ -13,6 +12,7 @@ import io.starling.cli.remote.ForwardCommand;
 import io.starling.cli.remote.GetCommand;
 import io.starling.cli.remote.IngestCommand;
 import io.starling.cli.remote.InitCommand;
+import io.starling.cli.remote.MapsCommand;
 import io.starling.cli.remote.QueryCommand;
 import io.starling.cli.remote.RecoverCommand;
 import io.starling.cli.remote.ReplayCommand;
@@ -100,7 +100,7 @@ public final class Main {
                 UpgradeCommand.class,
                 RecoverCommand.class,
                 SpacesCommand.class,
-MapsCommand.class,
+                MapsCommand.class,
                 SourcesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,

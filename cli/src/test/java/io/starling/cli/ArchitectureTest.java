@@ -22,7 +22,9 @@ class ArchitectureTest {
             .importPackages("io.starling");
 
     private static final String CLIENT = "io.starling.client";
-    private static final String[] PROTOCOLS = {"io.starling.model..", "io.starling.roads..", "io.starling.index..", "io.starling.cluster.."};
+    private static final String[] PROTOCOLS = {
+        "io.starling.model..", "io.starling.roads..", "io.starling.index..", "io.starling.cluster.."
+    };
 
     private static final Pattern CLOCK_OR_CHANCE = Pattern.compile(String.join(
             "|",

@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import io.starling.api.v1.Road;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
@@ -10,6 +9,7 @@ import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Range;
 import io.starling.api.v1.Ring;
+import io.starling.api.v1.Road;
 import java.util.Arrays;
 import java.util.List;
 
@@ -30,7 +30,8 @@ public final class Queries {
 
     /** The k objects that can get here soonest on this map, within so many seconds. It is for one-shot queries. */
     public static Query.Builder quickest(double lon, double lat, int k, String map, double maxSeconds) {
-        return nearest(lon, lat, k, Road.newBuilder().setMap(map).setMax(maxSeconds).build());
+        return nearest(
+                lon, lat, k, Road.newBuilder().setMap(map).setMax(maxSeconds).build());
     }
 
     /** The same for any {@link Road}, such as one by metres. */

@@ -46,7 +46,8 @@ public final class RoadMaps {
     /** Completes with whether there was such a map. */
     public CompletableFuture<Boolean> delete(String name) {
         return read().thenCompose(seen -> {
-            boolean listed = seen.getMapsList().stream().anyMatch(map -> map.getName().equals(name));
+            boolean listed =
+                    seen.getMapsList().stream().anyMatch(map -> map.getName().equals(name));
             var request = DeleteMapRequest.newBuilder().setName(name).setSeen(seen.getVersion());
             // An earlier attempt may have deleted it.
             return calls.call(StarlingGrpc.getDeleteMapMethod(), request.build(), parts -> true)

@@ -1,7 +1,5 @@
 package io.starling.index;
 
-import io.starling.roads.RoadMap;
-import io.starling.roads.Metric;
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
@@ -15,6 +13,8 @@ import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
+import io.starling.roads.Metric;
+import io.starling.roads.RoadMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PrimitiveIterator;

@@ -29,9 +29,18 @@ record ByRoad(RoadMap map, RoadOracle oracle) {
                 .flatMap(member -> {
                     Report report = fleet.get(member.getKey());
                     long place = Place.of(report.lonE7(), report.latE7());
-                    return oracle.cost(place, report.speedMicros(), report.headingE7(), rider, nearest.getRoad().getBy()).stream()
+                    return oracle
+                            .cost(
+                                    place,
+                                    report.speedMicros(),
+                                    report.headingE7(),
+                                    rider,
+                                    nearest.getRoad().getBy())
+                            .stream()
                             .filter(cost -> cost <= metric.most)
-                            .mapToObj(cost -> member.toBuilder().setMeters(metric.span((int) cost)).build());
+                            .mapToObj(cost -> member.toBuilder()
+                                    .setMeters(metric.span((int) cost))
+                                    .build());
                 })
                 .filter(member -> member.getMeters() <= reachMeters)
                 .sorted(Members.RANK)

@@ -1,6 +1,5 @@
 package io.starling.index;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.ChangeReader;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** An index together with a plain copy of its objects. Each settle checks every result and every change. */
@@ -287,7 +287,10 @@ final class CheckedRegion implements PartialSink {
         if (!subscriber.complete && (subscriber.putOff || subscriber.countOnly)) {
             return;
         }
-        List<Member> truth = subscriber.roads.map(roads -> roads.answer(subscriber.query, subscriber.reachMeters, fleet)).orElseGet(() -> FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values()));
+        List<Member> truth = subscriber
+                .roads
+                .map(roads -> roads.answer(subscriber.query, subscriber.reachMeters, fleet))
+                .orElseGet(() -> FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values()));
         if (subscriber.countOnly) {
             assertThat(subscriber.count).as("%s", subscriber.query).isEqualTo(truth.size());
             return;

@@ -42,20 +42,27 @@ class RoadsTest {
                 } else if (old != null && random.nextBoolean()) {
                     region.put(report(key, Place.of(old.lonE7(), old.latE7()), old.tags(), random), true);
                 } else {
-                    List<String> labels = List.of(random.nextInt(30) == 0 ? "rare" : random.nextBoolean() ? "free" : "busy");
+                    List<String> labels =
+                            List.of(random.nextInt(30) == 0 ? "rare" : random.nextBoolean() ? "free" : "busy");
                     region.put(report(key, place, labels, random), true);
                 }
             }
             while (tags.size() < 45) {
                 long rider = random.nextInt(4) == 0 ? depot : town.somePlace(random);
-                Query.Builder query = query(town, rider, 1 + random.nextInt(6), random.nextInt(2), random.nextDouble(1800));
+                Query.Builder query =
+                        query(town, rider, 1 + random.nextInt(6), random.nextInt(2), random.nextDouble(1800));
                 switch (random.nextInt(5)) {
                     case 0 -> query.getFilterBuilder().addAll("free");
                     case 1 -> query.getFilterBuilder().addAll("rare");
-                    case 2 -> query.addExclude("object-" + random.nextInt(150)).getFilterBuilder().addAny("free").addAny("rare");
+                    case 2 ->
+                        query.addExclude("object-" + random.nextInt(150))
+                                .getFilterBuilder()
+                                .addAny("free")
+                                .addAny("rare");
                     default -> {}
                 }
-                tags.add(region.watch(query.build(), random.nextInt(4) == 0 ? random.nextDouble(3000) : ANY_REACH, roads));
+                tags.add(region.watch(
+                        query.build(), random.nextInt(4) == 0 ? random.nextDouble(3000) : ANY_REACH, roads));
             }
             long rider = town.somePlace(random);
             tags.add(region.move(tags.remove(random.nextInt(40)), Place.lon(rider), Place.lat(rider), ANY_REACH));
@@ -72,12 +79,14 @@ class RoadsTest {
         var roads = new ByRoad(LARGE);
         placeOneCarFarOff(region);
         long dear = region.watch(query(LARGE, corner(100), 5, 0, 1800).build(), ANY_REACH, roads);
-        region.settle(snapshot, 100_000, 100_000);
-        assertThat(region.subscribers.get(dear).changes).isZero();
+        while (region.index.largest(1).get(0).bytes() < 20_000) {
+            region.settle(snapshot, 100_000, 100_000);
+        }
 
-        long cheap = region.watch(query(LARGE, corner(LARGE.streets.size() - 100), 1, 0, 1800).build(), ANY_REACH, roads);
+        long cheap = region.watch(
+                query(LARGE, corner(LARGE.streets.size() - 100), 1, 0, 1800).build(), ANY_REACH, roads);
         region.settle(snapshot, 100_000, 100_000);
-        assertThat(region.subscribers.get(cheap).count).isOne();
+        assertThat(region.subscribers.get(cheap).complete).isTrue();
         assertThat(region.subscribers.get(dear).changes).isZero();
 
         while (region.index.gathering()) {
@@ -122,7 +131,17 @@ class RoadsTest {
         int heading = random.nextInt(9) == 0 ? ObjectState.NO_HEADING : random.nextInt(-1_800_000_000, 1_800_000_000);
         int speed = random.nextInt(1_000_000, 9_000_000);
         return new Report(
-                key, "object-" + key, Place.lon(place), Place.lat(place), speed, heading, snapshot, snapshot, ObjectState.NEVER, tags, List.of());
+                key,
+                "object-" + key,
+                Place.lon(place),
+                Place.lat(place),
+                speed,
+                heading,
+                snapshot,
+                snapshot,
+                ObjectState.NEVER,
+                tags,
+                List.of());
     }
 
     private static Query.Builder query(Town town, long rider, int k, int by, double max) {

@@ -103,7 +103,10 @@ final class Inspection {
             int first = words.get(at + Layout.CELL_FIRST);
             require(
                     has(at + Layout.CELL_FIRST, 0, layout.listings())
-                            && has(at + Layout.CELL_END, first, Math.min(layout.listings(), first + Layout.MOST_LISTED)),
+                            && has(
+                                    at + Layout.CELL_END,
+                                    first,
+                                    Math.min(layout.listings(), first + Layout.MOST_LISTED)),
                     "over " + Layout.MOST_LISTED + " pieces of road within 90 m");
             taken = words.get(at + Layout.CELL_END) == first ? 0 : taken + 1;
             require(taken < Layout.MOST_PROBES, "an overfull table of cells");

@@ -95,6 +95,8 @@ record Layout(int edges, int segments, int turns, int slots, int listings) {
     }
 
     static long hashOf(ByteBuffer file) {
-        return Hashing.sha256().hashBytes(file.duplicate().position(PROFILE * Integer.BYTES)).asLong();
+        return Hashing.sha256()
+                .hashBytes(file.duplicate().position(PROFILE * Integer.BYTES))
+                .asLong();
     }
 }

@@ -78,8 +78,16 @@ public final class MapBuilder {
         IntBuffer words = file.asIntBuffer();
         @SuppressWarnings("EnumOrdinal") // Files hold it.
         int[] head = {
-            Layout.MAGIC_WORD, Layout.FORMAT, 0, 0, profile.ordinal(),
-            layout.edges(), layout.segments(), layout.turns(), layout.slots(), layout.listings()
+            Layout.MAGIC_WORD,
+            Layout.FORMAT,
+            0,
+            0,
+            profile.ordinal(),
+            layout.edges(),
+            layout.segments(),
+            layout.turns(),
+            layout.slots(),
+            layout.listings()
         };
         words.put(head).put(edges.elements(), 0, edges.size()).put(segments.elements(), 0, segments.size());
         writeTurns(layout, words);
@@ -106,9 +114,12 @@ public final class MapBuilder {
                 new int[] {Place.lon(from), Place.lat(from), Place.lon(to), Place.lat(to), edge, startMm, mm});
         int lastColumn = Math.max(Place.lon(from), Place.lon(to)) >> Layout.CELL_SHIFT;
         int lastRow = Math.max(Place.lat(from), Place.lat(to)) >> Layout.CELL_SHIFT;
-        for (int column = Math.min(Place.lon(from), Place.lon(to)) >> Layout.CELL_SHIFT; column <= lastColumn; column++) {
+        for (int column = Math.min(Place.lon(from), Place.lon(to)) >> Layout.CELL_SHIFT;
+                column <= lastColumn;
+                column++) {
             for (int row = Math.min(Place.lat(from), Place.lat(to)) >> Layout.CELL_SHIFT; row <= lastRow; row++) {
-                cells.computeIfAbsent(Place.of(column, row), cell -> new IntArrayList(4)).add(number);
+                cells.computeIfAbsent(Place.of(column, row), cell -> new IntArrayList(4))
+                        .add(number);
                 listings++;
             }
         }
@@ -150,8 +161,7 @@ public final class MapBuilder {
     }
 
     private static long between(long from, long to, int piece, int pieces) {
-        return Place.of(
-                (int) (Place.lon(from) + ((long) Place.lon(to) - Place.lon(from)) * piece / pieces),
-                (int) (Place.lat(from) + ((long) Place.lat(to) - Place.lat(from)) * piece / pieces));
+        return Place.of((int) (Place.lon(from) + ((long) Place.lon(to) - Place.lon(from)) * piece / pieces), (int)
+                (Place.lat(from) + ((long) Place.lat(to) - Place.lat(from)) * piece / pieces));
     }
 }

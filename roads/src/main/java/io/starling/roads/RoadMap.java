@@ -15,6 +15,7 @@ public final class RoadMap {
     private final Profile profile;
     private final int quickestPace;
 
+    @SuppressWarnings("EnumOrdinal") // Files hold it.
     private RoadMap(ByteBuffer file, Layout layout) {
         this.file = file;
         this.layout = layout;

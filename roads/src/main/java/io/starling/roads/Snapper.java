@@ -102,7 +102,8 @@ public final class Snapper {
             readCells(read, reach);
             read = reach;
             int favour = (east | north) == 0 ? 0 : FAVOUR_E7;
-            reach = Math.min(Math.min(LIMIT_E7, 4 * read), Math.min(suited.distanceE7(), nearest.distanceE7() + favour));
+            reach = Math.min(
+                    Math.min(LIMIT_E7, 4 * read), Math.min(suited.distanceE7(), nearest.distanceE7() + favour));
         }
     }
 
@@ -131,18 +132,19 @@ public final class Snapper {
 
     private void measure(int segment) {
         int at = map.layout.segment(segment);
-        long x = ((long) words.get(at + Layout.SEGMENT_FROM) - lonE7) * cos >> COS_BITS;
+        long x = eastOf(words.get(at + Layout.SEGMENT_FROM));
         long y = (long) words.get(at + Layout.SEGMENT_FROM + 1) - latE7;
-        long dx = (((long) words.get(at + Layout.SEGMENT_TO) - lonE7) * cos >> COS_BITS) - x;
+        long dx = eastOf(words.get(at + Layout.SEGMENT_TO)) - x;
         long dy = (long) words.get(at + Layout.SEGMENT_TO + 1) - latE7 - y;
         long length = dx * dx + dy * dy;
         long before = -(x * dx + y * dy);
         long share = before <= 0 ? 0 : before >= length ? 1 << Snap.SHARE_BITS : (before << Snap.SHARE_BITS) / length;
-        x += dx * share >> Snap.SHARE_BITS;
-        y += dy * share >> Snap.SHARE_BITS;
+        x += (dx * share) >> Snap.SHARE_BITS;
+        y += (dy * share) >> Snap.SHARE_BITS;
         long square = x * x + y * y;
         if (Math.max(Math.abs(x), Math.abs(y)) > LIMIT_E7
-                || square > Math.min((long) LIMIT_E7 * LIMIT_E7, (east | north) == 0 ? nearest.square : suited.square)) {
+                || square
+                        > Math.min((long) LIMIT_E7 * LIMIT_E7, (east | north) == 0 ? nearest.square : suited.square)) {
             return;
         }
         int edge = words.get(at + Layout.SEGMENT_EDGE);
@@ -164,6 +166,10 @@ public final class Snapper {
         if (along != 0 && Math.abs(along) >= Math.abs(east * dy - north * dx) && (open & way) != 0) {
             suited.offer(square, snap | way);
         }
+    }
+
+    private long eastOf(long otherLonE7) {
+        return ((otherLonE7 - lonE7) * cos) >> COS_BITS;
     }
 
     /** Rounds up. */

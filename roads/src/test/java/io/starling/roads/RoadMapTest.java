@@ -58,7 +58,8 @@ class RoadMapTest {
     @Test
     void roadsThatNoPlaneCanHoldAreRefused() {
         var builder = new MapBuilder(Profile.CAR);
-        assertThatThrownBy(() -> builder.addEdge(new long[] {Place.of(1_799_999_000, 0), Place.of(-1_799_999_000, 0)}, 1, 1, true))
+        assertThatThrownBy(() -> builder.addEdge(
+                        new long[] {Place.of(1_799_999_000, 0), Place.of(-1_799_999_000, 0)}, 1, 1, true))
                 .hasMessageContaining("180th meridian");
         builder.addEdge(new long[] {Place.of(0, 810_000_000), Place.of(0, 810_001_000)}, 1, 1, true);
         assertThatThrownBy(builder::build).hasMessageContaining("beyond 80 degrees");

@@ -1,12 +1,12 @@
 package io.starling.roads;
 
+import com.google.common.math.LongMath;
 import io.starling.api.v1.Road;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.math.RoundingMode;
-import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -69,7 +69,8 @@ public final class RoadOracle {
         if (near.isEmpty()) {
             return OptionalLong.empty();
         }
-        boolean headed = town.profile != Profile.FOOT && speedMicros >= 2_000_000 && headingE7 != ObjectState.NO_HEADING;
+        boolean headed =
+                town.profile != Profile.FOOT && speedMicros >= 2_000_000 && headingE7 != ObjectState.NO_HEADING;
         Optional<Foot> suited = near.stream()
                 .filter(foot -> headed && arcAhead(foot, headingE7) >= 0)
                 .findFirst()
@@ -84,7 +85,8 @@ public final class RoadOracle {
                     if (first == last && along(stop, last) >= along(start, first)) {
                         costs.add(legs + price(town.pace(first), along(stop, last) - along(start, first), by));
                     }
-                    Long between = ways.computeIfAbsent(new Start(first, by), this::search).get(last);
+                    Long between = ways.computeIfAbsent(new Start(first, by), this::search)
+                            .get(last);
                     if (between != null) {
                         costs.add(legs
                                 + price(town.pace(first), lengths[first / 2] - along(start, first), by)
@@ -120,25 +122,30 @@ public final class RoadOracle {
         List<Foot> allowed = feetOf(rider).stream()
                 .filter(foot -> town.streets.get(foot.segment.street).letsStop())
                 .toList();
-        return allowed.stream().filter(foot -> foot.square == allowed.get(0).square).toList();
+        return allowed.stream()
+                .filter(foot -> foot.square == allowed.get(0).square)
+                .toList();
     }
 
     /** Those within 200 m, nearest first. */
     private List<Foot> feetOf(long place) {
-        return feet.computeIfAbsent(place, unused -> segments.stream()
-                .map(segment -> foot(place, segment))
-                .filter(foot -> foot.distance() <= 17_986)
-                .sorted(Comparator.comparingLong(Foot::square))
-                .toList());
+        return feet.computeIfAbsent(
+                place,
+                unused -> segments.stream()
+                        .map(segment -> foot(place, segment))
+                        .filter(foot -> foot.distance() <= 17_986)
+                        .sorted(Comparator.comparingLong(Foot::square))
+                        .toList());
     }
 
     private static Foot foot(long place, Segment segment) {
         long cos = Math.round(65_536 * Trig.cos(Place.lat(place)));
         long x = Math.floorDiv(cos * (Place.lon(segment.from) - Place.lon(place)), 65_536);
-        long y = Place.lat(segment.from) - Place.lat(place);
+        long y = (long) Place.lat(segment.from) - Place.lat(place);
         long east = Math.floorDiv(cos * (Place.lon(segment.to) - Place.lon(place)), 65_536) - x;
-        long north = Place.lat(segment.to) - Place.lat(segment.from);
-        long share = Math.max(0, Math.min(65_536, -65_536 * (x * east + y * north) / Math.max(1, east * east + north * north)));
+        long north = (long) Place.lat(segment.to) - Place.lat(segment.from);
+        long share = Math.max(
+                0, Math.min(65_536, -65_536 * (x * east + y * north) / Math.max(1, east * east + north * north)));
         x += Math.floorDiv(east * share, 65_536);
         y += Math.floorDiv(north * share, 65_536);
         return new Foot(segment, x * x + y * y, segment.startMm + segment.mm * share / 65_536, east, north);

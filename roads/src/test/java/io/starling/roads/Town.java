@@ -34,7 +34,8 @@ public final class Town {
         var random = new SplittableRandom(seed);
         long[] corners = new long[junctions * junctions];
         for (int i = 0; i < corners.length; i++) {
-            corners[i] = near(Place.of(westE7 + i / junctions * blockE7, southE7 + i % junctions * blockE7), blockE7 / 4, random);
+            corners[i] = near(
+                    Place.of(westE7 + i / junctions * blockE7, southE7 + i % junctions * blockE7), blockE7 / 4, random);
         }
         for (int from = 0; from < corners.length; from++) {
             for (int to : new int[] {from % junctions == junctions - 1 ? -1 : from + 1, from + junctions}) {
@@ -90,7 +91,8 @@ public final class Town {
                 : new long[] {corners[from], near(middle, blockE7 / 2, random), corners[to]};
         int pace = PACES[random.nextInt(PACES.length)];
         int ways = random.nextInt(5);
-        streets.add(new Street(from, to, places, ways == 0 ? 0 : pace, ways == 1 ? 0 : pace + 1000, random.nextInt(8) > 0));
+        streets.add(
+                new Street(from, to, places, ways == 0 ? 0 : pace, ways == 1 ? 0 : pace + 1000, random.nextInt(8) > 0));
     }
 
     private static long near(long place, int e7, RandomGenerator random) {

@@ -27,13 +27,16 @@ class TreeTest {
         int reached = 0;
         for (int trip = 0; trip < 100; trip++) {
             Road.By by = trip % 2 == 0 ? Road.By.SECONDS : Road.By.METERS;
-            var metric = new Metric(town.map, Road.newBuilder().setBy(by).setMax(random.nextDouble(1800)).build());
+            var metric = new Metric(
+                    town.map,
+                    Road.newBuilder().setBy(by).setMax(random.nextDouble(1800)).build());
             long rider = town.somePlace(random);
             var tree = new Tree(metric, snapper, Place.lon(rider), Place.lat(rider));
             while (tree.known() < metric.most) {
                 tree.grow(1 + random.nextInt(20));
             }
-            assertThat(snapper.ofRider(Place.lon(rider), Place.lat(rider)).length == 0).isEqualTo(oracle.isOffRoad(rider));
+            assertThat(snapper.ofRider(Place.lon(rider), Place.lat(rider)).length == 0)
+                    .isEqualTo(oracle.isOffRoad(rider));
             for (int car = 0; car < 200; car++) {
                 long place = car == 0 ? rider : town.somePlace(random);
                 int speed = random.nextInt(-1_000_000, 9_000_000);
@@ -44,7 +47,8 @@ class TreeTest {
                 assertThat(cost).as("trip %d, car %d", trip, car).isEqualTo(wanted > metric.most ? Metric.FAR : wanted);
                 if (cost != Metric.FAR) {
                     reached++;
-                    double meters = Sphere.meters(Place.lon(rider), Place.lat(rider), Place.lon(place), Place.lat(place));
+                    double meters =
+                            Sphere.meters(Place.lon(rider), Place.lat(rider), Place.lon(place), Place.lat(place));
                     assertThat(meters).isLessThan(metric.span(cost)).isLessThan(tree.radiusMeters(ringOf(tree, cost)));
                     assertThat(metric.cost(metric.span(cost))).isEqualTo(cost);
                 }

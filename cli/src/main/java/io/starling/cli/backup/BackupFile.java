@@ -1,6 +1,5 @@
 package io.starling.cli.backup;
 
-import io.starling.api.v1.MapInfo;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
@@ -8,6 +7,7 @@ import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.SpaceOrigin;
 import io.starling.cli.trace.InputFile;
 import io.starling.model.BadInput;
@@ -106,7 +106,7 @@ public final class BackupFile {
                 .setClockGapMicros(clockGapMicros)
                 .setSpace(space)
                 .addAllOrigins(origins)
-.addAllMaps(maps)
+                .addAllMaps(maps)
                 .build());
         out.flush();
         return new Summary(cluster, snapshot, clockGapMicros, objects, space);

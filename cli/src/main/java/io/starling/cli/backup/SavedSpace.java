@@ -1,11 +1,10 @@
 package io.starling.cli.backup;
 
-import java.util.Optional;
-import io.starling.api.v1.MapInfo;
 import io.starling.api.Exports;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
+import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceOrigin;
 import io.starling.api.v1.StoredVisit;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -59,7 +59,9 @@ public final class SavedSpace {
             tellsAncestors.compareAndSet(false, showsNewFields(part));
             if (Exports.isLast(part)) {
                 part.getOriginsList().forEach(origin -> origins.put(orDefault(origin.getSpace()), origin));
-part.getMapsList().forEach(map -> Optional.ofNullable(all.get(orDefault(map.getSpace()))).ifPresent(saved -> saved.maps.add(map)));
+                part.getMapsList()
+                        .forEach(map -> Optional.ofNullable(all.get(orDefault(map.getSpace())))
+                                .ifPresent(saved -> saved.maps.add(map)));
                 return;
             }
             part.getSpacesList().forEach(space -> all.put(space.getName(), new SavedSpace(file, space)));

@@ -56,7 +56,9 @@ public final class Extract {
                 .putObject("datareader.instructions", false)
                 .putObject("graph.location", scratch.toString())
                 .putObject("graph.dataaccess.default_type", "RAM")
-                .putObject("import.osm.ignored_highways", profile == Profile.CAR ? "footway,cycleway,path,pedestrian,steps" : "")
+                .putObject(
+                        "import.osm.ignored_highways",
+                        profile == Profile.CAR ? "footway,cycleway,path,pedestrian,steps" : "")
                 .putObject("graph.encoded_values", "road_class,road_environment," + valuesFor(profile));
         try {
             return new GraphHopper().init(config).importOrLoad();
@@ -65,7 +67,8 @@ public final class Extract {
             String words = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
             throw words.contains("must not be empty")
                     ? noRoads(profile)
-                    : BadInput.of("it is damaged, or no OpenStreetMap file: %s", BadInput.quote(words.replace('\n', ' ')));
+                    : BadInput.of(
+                            "it is damaged, or no OpenStreetMap file: %s", BadInput.quote(words.replace('\n', ' ')));
         }
     }
 

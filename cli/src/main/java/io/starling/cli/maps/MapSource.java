@@ -19,7 +19,10 @@ public final class MapSource {
     public static RoadMap read(Path file, Optional<Profile> profile) throws IOException {
         try {
             if (!Files.isRegularFile(file)) {
-                throw new BadInput(Files.exists(file) ? "it is read twice, so it must be a regular file" : "there is no such file");
+                throw new BadInput(
+                        Files.exists(file)
+                                ? "it is read twice, so it must be a regular file"
+                                : "there is no such file");
             } else if (Files.size(file) == 0) {
                 throw new BadInput("it is empty");
             }
@@ -27,7 +30,9 @@ public final class MapSource {
             try (InputStream in = Files.newInputStream(file)) {
                 start = in.readNBytes(16);
             }
-            return RoadMap.beginsLikeOne(start) ? built(file, profile) : Extract.toMap(file, profile.orElse(Profile.CAR));
+            return RoadMap.beginsLikeOne(start)
+                    ? built(file, profile)
+                    : Extract.toMap(file, profile.orElse(Profile.CAR));
         } catch (BadInput bad) {
             throw BadInput.of("cannot use %s: %s", file, bad.getMessage());
         }
@@ -38,7 +43,8 @@ public final class MapSource {
         try (FileChannel channel = FileChannel.open(file)) {
             RoadMap map = RoadMap.open(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size()));
             if (profile.orElse(map.profile()) != map.profile()) {
-                throw BadInput.of("it was built for the profile %s", map.profile().word());
+                throw BadInput.of(
+                        "it was built for the profile %s", map.profile().word());
             }
             return map;
         }

@@ -52,7 +52,8 @@ final class Streets {
 
     RoadMap toMap() {
         int[] roads = IntStream.range(0, numbers.length).filter(this::isRoad).toArray();
-        int[] mainland = Arrays.stream(roads).filter(edge -> !forward(edge).get(island)).toArray();
+        int[] mainland =
+                Arrays.stream(roads).filter(edge -> !forward(edge).get(island)).toArray();
         int[] kept = mainland.length < LEAST_MAINLAND_EDGES ? roads : mainland;
         if (kept.length == 0) {
             throw Extract.noRoads(profile);
@@ -96,7 +97,9 @@ final class Streets {
     }
 
     private int pace(EdgeIteratorState edge, boolean backwards) {
-        return isOpen(edge, backwards) ? (int) Math.min(Integer.MAX_VALUE, weighting.calcEdgeMillis(edge, backwards)) : 0;
+        return isOpen(edge, backwards)
+                ? (int) Math.min(Integer.MAX_VALUE, weighting.calcEdgeMillis(edge, backwards))
+                : 0;
     }
 
     private boolean isOpen(EdgeIteratorState edge, boolean backwards) {

@@ -1,8 +1,8 @@
 package io.starling.cli.remote;
 
-import io.starling.client.StarlingClient;
 import io.starling.api.v1.MapInfo;
 import io.starling.cli.maps.MapSource;
+import io.starling.client.StarlingClient;
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
 import io.starling.roads.Profile;
@@ -35,7 +35,8 @@ public final class MapsCommand {
             return word.map(given -> Arrays.stream(Profile.values())
                     .filter(profile -> profile.word().equals(given))
                     .findAny()
-                    .orElseThrow(() -> BadInput.of("--profile must be car, bike or foot, but is %s", BadInput.quote(given))));
+                    .orElseThrow(() ->
+                            BadInput.of("--profile must be car, bike or foot, but is %s", BadInput.quote(given))));
         }
     }
 
@@ -62,11 +63,14 @@ public final class MapsCommand {
         return 0;
     }
 
-    @Command(name = "build", description = "Makes a map's file without a cluster, for a later put or for PUT /v1/maps/NAME.")
+    @Command(
+            name = "build",
+            description = "Makes a map's file without a cluster, for a later put or for PUT /v1/maps/NAME.")
     int build(
             @Mixin Traveller traveller,
             @Parameters(index = "0", paramLabel = "FILE", description = SOURCE) Path file,
-            @Parameters(index = "1", paramLabel = "OUTPUT", description = "A file that does not exist yet.") Path output)
+            @Parameters(index = "1", paramLabel = "OUTPUT", description = "A file that does not exist yet.")
+                    Path output)
             throws IOException {
         if (Files.exists(output)) {
             throw BadInput.of("%s exists already; remove it, or name another file", output);
@@ -77,12 +81,17 @@ public final class MapsCommand {
                 channel.write(rest);
             }
         }
-        System.out.printf("Built %s, of %s roads and %s.%n", RoadMap.text(map.hash()), StatusReport.count(map.edges()), size(map.file().limit()));
+        System.out.printf(
+                "Built %s, of %s roads and %s.%n",
+                RoadMap.text(map.hash()),
+                StatusReport.count(map.edges()),
+                size(map.file().limit()));
         return 0;
     }
 
     @Command(name = "delete", description = "Removes a map. Queries that name it then fail.")
-    int delete(@Mixin ServerOptions server, @Parameters(paramLabel = "NAME", description = "Such as city.") String name) {
+    int delete(
+            @Mixin ServerOptions server, @Parameters(paramLabel = "NAME", description = "Such as city.") String name) {
         MapRules.checkName(name);
         try (var client = server.connectBriefly()) {
             if (!ServerOptions.await(client.maps().delete(name))) {
@@ -95,7 +104,8 @@ public final class MapsCommand {
 
     /** Says which of a backup's maps the client's space lacks. */
     static void printMissing(StarlingClient client, List<MapInfo> saved, String space) {
-        List<MapInfo> present = saved.isEmpty() ? saved : ServerOptions.await(client.maps().list());
+        List<MapInfo> present =
+                saved.isEmpty() ? saved : ServerOptions.await(client.maps().list());
         for (MapInfo map : saved) {
             if (present.stream().noneMatch(each -> each.getName().equals(map.getName()) && !each.getLost())) {
                 System.out.printf(
@@ -107,7 +117,8 @@ public final class MapsCommand {
 
     private static void print(List<MapInfo> maps) {
         List<List<String>> rows = new ArrayList<>(List.of(List.of("MAP", "PROFILE", "HASH", "SIZE", "STATE")));
-        maps.forEach(map -> rows.add(List.of(map.getName(), map.getProfile(), map.getHash(), size(map.getBytes()), state(map))));
+        maps.forEach(map ->
+                rows.add(List.of(map.getName(), map.getProfile(), map.getHash(), size(map.getBytes()), state(map))));
         System.out.print(Columns.align(rows));
     }
 

@@ -1,8 +1,8 @@
 package io.starling.cli.remote;
 
-import io.starling.api.v1.Road;
 import com.google.common.primitives.Doubles;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Road;
 import io.starling.cli.trace.InputFile;
 import io.starling.client.Queries;
 import io.starling.model.BadInput;
@@ -45,7 +45,10 @@ final class QueryOptions {
     @Nullable
     Double maxMeters;
 
-    @Option(names = "--road", paramLabel = "MAP", description = "Rank the nearest by their way on this map, up to --max-seconds or --max-meters.")
+    @Option(
+            names = "--road",
+            paramLabel = "MAP",
+            description = "Rank the nearest by their way on this map, up to --max-seconds or --max-meters.")
     @Nullable
     String road;
 

@@ -86,7 +86,8 @@ final class NearestQuery extends RegionQuery {
                 && includes == other.includes
                 && exclusions == null
                 && other.exclusions == null
- && road == null && other.road == null;
+                && road == null
+                && other.road == null;
     }
 
     /** Equal for queries with the same result. */

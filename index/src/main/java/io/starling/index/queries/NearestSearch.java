@@ -1,6 +1,5 @@
 package io.starling.index.queries;
 
-import org.jspecify.annotations.Nullable;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.cells.Pile;
@@ -8,6 +7,7 @@ import io.starling.index.objects.RegionObjects;
 import io.starling.index.selections.WasteAccounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the objects nearest to a query's centre, from nothing. It reads the nearest leaves first, a few at a time. */
 final class NearestSearch {

@@ -20,8 +20,9 @@ final class NearestStart {
     /** Whether a live query that has been aimed elsewhere is likely to find its result among its candidates. */
     boolean mayKeepCandidates(NearestQuery query) {
         double known = ranking.knownMeters(query.row) - shiftMeters(query);
-        return query.road == null && (known >= query.limitMeters
-                || (ranking.size(query.row) >= query.k && known > ranking.lastMeters(query.row)));
+        return query.road == null
+                && (known >= query.limitMeters
+                        || (ranking.size(query.row) >= query.k && known > ranking.lastMeters(query.row)));
     }
 
     /** Returns false if its grids are not filled yet. */

@@ -1,7 +1,5 @@
 package io.starling.index.queries;
 
-import java.util.Objects;
-import java.util.function.IntFunction;
 import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
@@ -11,6 +9,8 @@ import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
+import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * The rows of nearest queries. Each has the query's <i>candidates</i> in rank order: always a prefix of the true ranking

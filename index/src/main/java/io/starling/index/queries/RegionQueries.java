@@ -1,7 +1,5 @@
 package io.starling.index.queries;
 
-import io.starling.roads.RoadMap;
-import io.starling.roads.Metric;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
@@ -11,6 +9,8 @@ import io.starling.index.store.Room;
 import io.starling.model.Includes;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
+import io.starling.roads.Metric;
+import io.starling.roads.RoadMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Objects;
@@ -226,7 +226,9 @@ public final class RegionQueries {
     }
 
     private static boolean isDear(NearestQuery query) {
-        return query.k > USUAL_K || (query.road != null && query.road.isLarge()) || query.filter.alternatives.length > USUAL_ALTERNATIVES;
+        return query.k > USUAL_K
+                || (query.road != null && query.road.isLarge())
+                || query.filter.alternatives.length > USUAL_ALTERNATIVES;
     }
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */

@@ -61,7 +61,8 @@ final class RoadRuler {
     }
 
     long snap(long place, long motion) {
-        return snapper.ofObject(Place.lon(place), Place.lat(place), Motion.speedMicros(motion), Motion.headingE7(motion));
+        return snapper.ofObject(
+                Place.lon(place), Place.lat(place), Motion.speedMicros(motion), Motion.headingE7(motion));
     }
 
     /** It is infinite for an object that the tree does not reach. */

@@ -1,8 +1,8 @@
 package io.starling.index.queries;
 
-import io.starling.index.objects.Motion;
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
+import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
 import io.starling.roads.Snap;
 import io.starling.roads.Tree;

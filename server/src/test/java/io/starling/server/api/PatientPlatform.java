@@ -1,7 +1,7 @@
 package io.starling.server.api;
 
-import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Actor;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.NodeRoom;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -11,6 +12,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.v1.DeleteMapRequest;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.FenceDelete;
@@ -20,6 +22,8 @@ import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.ListForwardersRequest;
+import io.starling.api.v1.ListMapsRequest;
+import io.starling.api.v1.MapPiece;
 import io.starling.api.v1.MembersRequest;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
@@ -38,11 +42,16 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.SpacePrefix;
+import io.starling.roads.Town;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -234,6 +243,10 @@ class SpaceLeaksTest {
         assertThat(call(token, "POST /v1/queries", "{" + CIRCLE + "}\n{'ids':['42','45']}"))
                 .contains("mine");
         assertThat(call(token, "GET /v1/objects/45?absent=true", "")).startsWith("404");
+        assertThat(call(token, "GET /v1/maps", "")).contains("\"maps\":[]");
+        assertThat(call(token, "POST /v1/query", "{'nearest':{'lon':13,'lat':52,'k':9,'road':{'map':'m','max':9}}}"))
+                .startsWith("400");
+        assertThat(call(token, "DELETE /v1/maps/m", "")).startsWith("404");
         assertThat(call(token, "GET /v1/fences", "").lines()).hasSize(1);
         assertThat(call(token, "GET /v1/fences/f/members", "")).contains("mine");
         assertThat(call(token, "GET /v1/events?channel=c", "")).containsOnlyOnce("enter\"");
@@ -334,6 +347,19 @@ class SpaceLeaksTest {
         allowed.put(
                 StarlingGrpc.getRetireSourceMethod(),
                 RetireRequest.newBuilder().setSource("s").build());
+        allowed.put(StarlingGrpc.getListMapsMethod(), ListMapsRequest.getDefaultInstance());
+        assertThat(call(
+                        own,
+                        StarlingGrpc.getPutMapMethod(),
+                        MapPiece.newBuilder().setName("\u0001000002m").build(),
+                        ""))
+                .contains("INVALID_ARGUMENT");
+        assertThat(call(
+                        own,
+                        StarlingGrpc.getDeleteMapMethod(),
+                        DeleteMapRequest.newBuilder().setName("m").build(),
+                        ""))
+                .contains("NOT_FOUND");
         for (var each : allowed.entrySet()) {
             assertThat(call(own, each.getKey(), each.getValue(), "")).doesNotContain("Status{", "registered");
         }
@@ -370,6 +396,16 @@ class SpaceLeaksTest {
                                 .mapToObj(id -> report(id < 50 ? "" + id : "secret-" + id, 5, "secret-tag"))
                                 .collect(Collectors.joining())
                         + "{'op':'mark','id':'42','key':'k','add':['claimed'],'holder':'secret-holder'}");
+        var map = HttpRequest.BodyPublishers.ofByteArray(
+                ByteString.copyFrom(Town.ofCars(1).map.file()).toByteArray());
+        for (String name : List.of("m", "secret-map")) {
+            var put = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + served.port + "/v1/maps/" + name))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .PUT(map);
+            assertThat(statusOf(put.copy().header("Authorization", "Bearer plain-0123456789ab")))
+                    .isEqualTo(403);
+            assertThat(statusOf(put.header("Authorization", "Bearer " + token))).isEqualTo(200);
+        }
         call(token, "POST /v1/fences", fence("f", 5) + fence("g", 5) + fence("secret-fence", 5));
         assertThat(call(token, "GET /v1/fences/secret-fence/members", "")).contains("secret-776");
         for (String name : List.of("w", "secret-forwarder")) {
@@ -383,6 +419,12 @@ class SpaceLeaksTest {
                     .startsWith("200");
         }
         return Served.openWebSocket(sockets.register(served.connect()), "Authorization: Bearer " + token + "\r\n");
+    }
+
+    private static int statusOf(HttpRequest.Builder request) throws Exception {
+        return HttpClient.newHttpClient()
+                .send(request.build(), HttpResponse.BodyHandlers.discarding())
+                .statusCode();
     }
 
     private List<String> contents(List<String> spaces) throws Exception {
@@ -414,7 +456,7 @@ class SpaceLeaksTest {
     /** Returns the status and the reply, up to its end or the first line with this text. */
     private String call(String token, String request, String body, String last) throws Exception {
         String path = request.substring(request.indexOf(' ') + 1);
-        visited.add(path.replaceFirst("\\?.*", "").replaceFirst("(objects|fences|watch|spaces)/[^/]+", "$1/"));
+        visited.add(path.replaceFirst("\\?.*", "").replaceFirst("(objects|fences|watch|spaces|maps)/[^/]+", "$1/"));
         var response = served.send(
                 request.substring(0, request.indexOf(' ')),
                 path,

@@ -1,6 +1,5 @@
 package io.starling.cluster.port;
 
-import java.util.function.IntPredicate;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.InitReply;
@@ -10,6 +9,7 @@ import io.starling.api.v1.RecoverRequest;
 import io.starling.model.ClusterId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /** A node's way to the sequencer's leader. */
 public interface AdminPort {

@@ -1,11 +1,11 @@
 package io.starling.cluster.port;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
 import io.starling.model.BadInput;
 import io.starling.roads.RoadMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 

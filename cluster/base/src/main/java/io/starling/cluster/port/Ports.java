@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** All that a gateway offers to its public interfaces. Writes, queries, fences and maps reach one space. */
-public record Ports(WritePort writes, QueryPort queries, AdminPort admin, FencePort fences, MapPort maps, SpacePort spaces) {
+public record Ports(
+        WritePort writes, QueryPort queries, AdminPort admin, FencePort fences, MapPort maps, SpacePort spaces) {
     /** As {@link FencePort#change}, unless the attempt may be meant for a former space of this name. */
     public void changeFences(List<FenceOp> ops, long seen, Stamp stamp, Consumer<List<FenceResult>> reply) {
         if (seen != 0 ? seen < writes.made() : writes.mayPrecedeSpace(stamp)) {

@@ -1,9 +1,9 @@
 package io.starling.cluster.port;
 
-import io.starling.model.BadInput;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
+import io.starling.model.BadInput;
 import java.util.List;
 import java.util.Optional;
 

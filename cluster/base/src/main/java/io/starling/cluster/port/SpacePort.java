@@ -1,11 +1,11 @@
 package io.starling.cluster.port;
 
-import io.starling.api.v1.MapInfo;
-import java.util.List;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
+import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -1,12 +1,12 @@
 package io.starling.cluster.state;
 
-import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Absence;
 import io.starling.cluster.wire.AbsenceList;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.Losses;
+import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;

@@ -1,8 +1,5 @@
 package io.starling.cluster.agent;
 
-import java.util.function.IntPredicate;
-import io.starling.cluster.port.MapPort;
-import io.starling.cluster.maps.MapKeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -13,7 +10,9 @@ import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.RecoverRequest;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.maps.MapKeeper;
 import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.rescue.Rescue;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.starling.cluster.agent;
 
-import io.starling.cluster.maps.MapKeeper;
 import static io.starling.model.Invariant.check;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +13,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.maps.MapKeeper;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.rescue.RescueFiles;

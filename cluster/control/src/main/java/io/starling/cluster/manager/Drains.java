@@ -116,7 +116,7 @@ final class Drains {
             return news.getVotersList().contains(name) || !wantedVoters.contains(name);
         }
         return configuration.hasLeft(member)
- && !planner.maps.needs(name)
+                && !planner.maps.needs(name)
                 && roll.of(member)
                         .flatMap(contact -> Membership.untoldDrain(member, contact))
                         .isEmpty()

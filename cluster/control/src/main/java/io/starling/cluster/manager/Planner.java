@@ -1,7 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.wire.MapReport;
-import io.starling.cluster.maps.MapPlanner;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +12,7 @@ import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Situation;
 import io.starling.cluster.manager.roles.Soundness;
 import io.starling.cluster.manager.roles.Voters;
+import io.starling.cluster.maps.MapPlanner;
 import io.starling.cluster.memory.Fullness;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
@@ -61,6 +60,7 @@ final class Planner {
             Configuration configuration,
             Roll roll,
             Views views,
+            MapPlanner maps,
             String self,
             long incarnation,
             Level level,
@@ -85,7 +85,7 @@ final class Planner {
         drains = new Drains(configuration, roll, this);
         stops = new Stops(configuration, this);
         upgrades = new Upgrades(configuration, roll, level);
-        maps = new MapPlanner(configuration, node -> roll.of(node).map(contact -> contact.beat().getMaps()).orElse(MapReport.getDefaultInstance()));
+        this.maps = maps;
     }
 
     /** Whether each member has been heard from, or found to be silent. */

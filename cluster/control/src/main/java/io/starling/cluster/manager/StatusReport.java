@@ -92,7 +92,7 @@ final class StatusReport {
                                         fences.problems(),
                                         planner.fullness.problems(),
                                         planner.regions.problems(),
-planner.maps.problems(),
+                                        planner.maps.problems(),
                                         complaints())
                                 .flatMap(List::stream)
                                 .toList());

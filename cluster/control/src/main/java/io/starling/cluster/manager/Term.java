@@ -14,6 +14,7 @@ import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.manager.members.Witnesses;
+import io.starling.cluster.maps.MapPlanner;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.SourceNames;
 import io.starling.cluster.wire.AdminAnswer;
@@ -25,6 +26,7 @@ import io.starling.cluster.wire.Elected;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.LeaderMessage;
+import io.starling.cluster.wire.MapReport;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Poll;
@@ -60,6 +62,7 @@ final class Term {
     private final ClusterTime time;
     private final Planner planner;
     private final Views views;
+    private final MapPlanner maps;
     private final SpaceWatch spaces;
     private final SoleVoter soleVoter;
     private final ClusterMeters meters;
@@ -112,13 +115,16 @@ final class Term {
         lostDueNanos = now + LOST_POLL_NANOS;
         time = new ClusterTime(roll, news, now);
         views = new Views(configuration);
+        maps = new MapPlanner(
+                configuration,
+                node -> roll.of(node).map(contact -> contact.beat().getMaps()).orElse(MapReport.getDefaultInstance()));
         spaces = new SpaceWatch(news.getStep());
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
         distance = roll.distance(configuration.members().size(), now);
         // The cuts wait for the voters' answers, and for nothing else.
         news.getVotersList().forEach(voter -> poll(voter, false));
         planner = new Planner(
-                configuration, roll, views, settings.name(), env.incarnation(), env.level(), env.random(), now);
+                configuration, roll, views, maps, settings.name(), env.incarnation(), env.level(), env.random(), now);
         env.schedule(TICK_NANOS, this::tick);
     }
 
@@ -402,7 +408,7 @@ final class Term {
                 .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                 .addAllVoters(news.getVotersList());
         spaces.onlyDefault().ifPresent(poll::setOnlyDefault);
-        planner.maps.ordersFor(node).ifPresent(poll::setMaps);
+        maps.ordersFor(node).ifPresent(poll::setMaps);
         roll.of(node)
                 .filter(contact -> contact.beat().getSources() != sources.hash())
                 .ifPresent(contact -> poll.setSources(sources.all()));

@@ -1,12 +1,12 @@
 package io.starling.cluster.maps;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.MapEntry;
 import io.starling.model.Limits;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -66,7 +66,8 @@ final class Catalog {
         entries.remove(entry(wish.getSpace(), wish.getName()));
         entries.add(wish.toBuilder().setVersion(version).build());
         MapCatalog.Builder next = stored.toBuilder().setVersion(version);
-        List<MapEntry> deleted = entries.stream().filter(entry -> !entry.hasFile()).toList();
+        List<MapEntry> deleted =
+                entries.stream().filter(entry -> !entry.hasFile()).toList();
         if (deleted.size() > MOST_DELETED) {
             entries.remove(deleted.get(0));
             next.setFloor(deleted.get(0).getVersion());

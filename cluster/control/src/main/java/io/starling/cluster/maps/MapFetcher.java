@@ -46,21 +46,31 @@ final class MapFetcher {
     MapFetcher(Env env, MapFolder folder) {
         this.env = env;
         this.folder = folder;
-        chunks = new ChunkFetch(env, (source, hash, offset) -> send(source, MapPull.newBuilder().setHash(hash).setOffset(offset), Traffic.URGENT));
+        chunks = new ChunkFetch(
+                env,
+                (source, hash, offset) ->
+                        send(source, MapPull.newBuilder().setHash(hash).setOffset(offset), Traffic.URGENT));
         advancedNanos = env.nanos();
     }
 
     /** Why nobody should wait for this node, or empty. */
     String trouble() {
-        return !failure.isEmpty() || lacking.isEmpty() || env.nanos() - advancedNanos < STUCK_NANOS ? failure : "it gets no further with fetching it";
+        return !failure.isEmpty() || lacking.isEmpty() || env.nanos() - advancedNanos < STUCK_NANOS
+                ? failure
+                : "it gets no further with fetching it";
     }
 
     /** Comes with each poll. */
     void onSpreads(List<MapSpread> spreads) {
         boolean wasIdle = lacking.isEmpty();
-        lacking = spreads.stream().filter(spread -> !spread.getLost() && env.maps().find(spread.getFile().getHash()).isEmpty()).toList();
+        lacking = spreads.stream()
+                .filter(spread -> !spread.getLost()
+                        && env.maps().find(spread.getFile().getHash()).isEmpty())
+                .toList();
         failure = lacking.isEmpty() ? "" : failure;
-        boolean queued = folder.isRead() && fetch == null && lacking.stream().allMatch(spread -> spread.getSource().isEmpty());
+        boolean queued = folder.isRead()
+                && fetch == null
+                && lacking.stream().allMatch(spread -> spread.getSource().isEmpty());
         if (wasIdle || queued) {
             advancedNanos = env.nanos();
         }
@@ -68,10 +78,13 @@ final class MapFetcher {
             follow(fetch);
         }
         if (fetch == null && folder.isRead() && (failure.isEmpty() || env.nanos() - failedNanos > RETRY_NANOS)) {
-            lacking.stream().filter(spread -> !spread.getSource().isEmpty()).findFirst().ifPresent(spread -> {
-                fetch = new Fetch(folder.newDraft(this::onFailure), spread);
-                ask(fetch);
-            });
+            lacking.stream()
+                    .filter(spread -> !spread.getSource().isEmpty())
+                    .findFirst()
+                    .ifPresent(spread -> {
+                        fetch = new Fetch(folder.newDraft(this::onFailure), spread);
+                        ask(fetch);
+                    });
         }
     }
 
@@ -139,6 +152,9 @@ final class MapFetcher {
     }
 
     private void send(String node, MapPull.Builder pull, Traffic traffic) {
-        env.send(new Address(node, Address.AGENT), Envelope.newBuilder().setMapPull(pull).build(), traffic);
+        env.send(
+                new Address(node, Address.AGENT),
+                Envelope.newBuilder().setMapPull(pull).build(),
+                traffic);
     }
 }

@@ -1,7 +1,5 @@
 package io.starling.cluster.maps;
 
-import java.io.IOException;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -9,11 +7,13 @@ import io.starling.cluster.env.RoadMaps;
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
 import io.starling.roads.RoadMap;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -77,7 +77,8 @@ final class MapFolder {
             upkeep.neededNanos = needed.contains(map.hash()) ? now : upkeep.neededNanos;
             if (now - upkeep.neededNanos > KEPT_NANOS) {
                 remove(map);
-            } else if (now - upkeep.checkedNanos > CHECK_NANOS + CHECK_NANOS_PER_BYTE * map.file().limit()) {
+            } else if (now - upkeep.checkedNanos
+                    > CHECK_NANOS + CHECK_NANOS_PER_BYTE * map.file().limit()) {
                 upkeep.checkedNanos = now;
                 work(() -> open(fileOf(map)), sound -> {}, failure -> {
                     warn(failure);
@@ -245,6 +246,8 @@ final class MapFolder {
     }
 
     private static void warn(RuntimeException failure) {
-        LOG.error("A file of a road map is of no use, and is fetched again if it is needed: {}. Check this node's disk.", failure.getMessage());
+        LOG.error(
+                "A file of a road map is of no use, and is fetched again if it is needed: {}. Check this node's disk.",
+                failure.getMessage());
     }
 }

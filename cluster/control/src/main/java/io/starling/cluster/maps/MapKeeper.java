@@ -1,6 +1,5 @@
 package io.starling.cluster.maps;
 
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
@@ -13,6 +12,7 @@ import io.starling.cluster.wire.MapOrders;
 import io.starling.cluster.wire.MapPull;
 import io.starling.cluster.wire.MapReport;
 import io.starling.roads.RoadMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +50,8 @@ public final class MapKeeper {
      * @param remembered what {@code remember} last got, in an earlier run
      * @param onNews has a heartbeat sent soon
      */
-    public MapKeeper(Env env, Supplier<Disk> disk, MapCatalog remembered, Consumer<MapCatalog> remember, Runnable onNews) {
+    public MapKeeper(
+            Env env, Supplier<Disk> disk, MapCatalog remembered, Consumer<MapCatalog> remember, Runnable onNews) {
         this.env = env;
         this.disk = Suppliers.memoize(disk::get)::get;
         this.remember = remember;
@@ -109,7 +110,10 @@ public final class MapKeeper {
         var report = MapReport.newBuilder()
                 .setVersion(catalog.version())
                 .setRead(folder != null && folder.isRead())
-                .addAllHeld(env.maps().all().stream().map(RoadMap::hash).filter(needed::contains).toList())
+                .addAllHeld(env.maps().all().stream()
+                        .map(RoadMap::hash)
+                        .filter(needed::contains)
+                        .toList())
                 .setTrouble(fetcher == null ? "" : fetcher.trouble())
                 .addAllWishes(wishes.entries());
         catalog.maps()

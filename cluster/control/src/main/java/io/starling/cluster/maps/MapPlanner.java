@@ -43,7 +43,8 @@ public final class MapPlanner {
         }
     }
 
-    private record Spread(MapSpread.Builder told, List<Member> holders, List<Member> lacking, Map<String, String> sources) {}
+    private record Spread(
+            MapSpread.Builder told, List<Member> holders, List<Member> lacking, Map<String, String> sources) {}
 
     /** @param reports gives what a member last said, which is empty for one that has not been heard */
     public MapPlanner(Configuration configuration, Function<String, MapReport> reports) {
@@ -58,11 +59,15 @@ public final class MapPlanner {
                 .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
                 .map(node -> new Member(Configuration.name(node), node, reports.apply(Configuration.name(node))))
                 .toList();
-        knownToAll = members.stream().mapToLong(member -> member.report.getVersion()).min().orElse(0);
+        knownToAll = members.stream()
+                .mapToLong(member -> member.report.getVersion())
+                .min()
+                .orElse(0);
         catalog.maps().forEach(entry -> spread(entry.getFile(), members, nowNanos));
         spreads.values().removeIf(spread -> spread.lacking.isEmpty());
 
-        Optional<MapReport> newest = members.stream().map(Member::report).max(Comparator.comparingLong(MapReport::getVersion));
+        Optional<MapReport> newest =
+                members.stream().map(Member::report).max(Comparator.comparingLong(MapReport::getVersion));
         if (newest.isPresent() && newest.get().getVersion() > catalog.version()) {
             catalog = newest.get().hasCatalog() ? new Catalog(newest.get().getCatalog()) : catalog;
         } else {
@@ -87,7 +92,8 @@ public final class MapPlanner {
         if (reports.apply(node).getVersion() < version) {
             orders.setCatalog(configuration.maps());
         }
-        spreads.values().forEach(spread -> orders.addSpreads(spread.told.setSource(spread.sources.getOrDefault(node, ""))));
+        spreads.values()
+                .forEach(spread -> orders.addSpreads(spread.told.setSource(spread.sources.getOrDefault(node, ""))));
         return Optional.of(orders.build());
     }
 
@@ -101,9 +107,12 @@ public final class MapPlanner {
 
     /** For the status, each as a line of its map's space. */
     public List<String> problems() {
-        return new Catalog(configuration.maps()).maps().flatMap(entry -> Stream.ofNullable(spreads.get(entry.getFile().getHash()))
-                .flatMap(spread -> problem(entry.getName(), spread).stream())
-                .map(line -> SpacePrefix.line(entry.getSpace(), line))).toList();
+        return new Catalog(configuration.maps())
+                .maps()
+                .flatMap(entry -> Stream.ofNullable(spreads.get(entry.getFile().getHash()))
+                        .flatMap(spread -> problem(entry.getName(), spread).stream())
+                        .map(line -> SpacePrefix.line(entry.getSpace(), line)))
+                .toList();
     }
 
     private static Optional<String> problem(String map, Spread spread) {
@@ -129,11 +138,17 @@ public final class MapPlanner {
         List<NodeRecord> staying = configuration.members().stream()
                 .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
                 .toList();
-        List<NodeRecord> holders = spread.holders.stream().filter(MapPlanner::stays).map(Member::node).toList();
-        boolean safe = holders.size() >= Math.min(2, staying.size()) && machines(holders) >= Math.min(2, machines(staying));
+        List<NodeRecord> holders = spread.holders.stream()
+                .filter(MapPlanner::stays)
+                .map(Member::node)
+                .toList();
+        boolean safe =
+                holders.size() >= Math.min(2, staying.size()) && machines(holders) >= Math.min(2, machines(staying));
         if (!safe) {
-            spread.lacking.stream().findFirst().ifPresent(member -> spread.told.setRefusal(
-                    "Two disks must have the map, and " + member.name + " cannot take it: " + member.report.getTrouble() + "."));
+            spread.lacking.stream()
+                    .findFirst()
+                    .ifPresent(member -> spread.told.setRefusal("Two disks must have the map, and " + member.name
+                            + " cannot take it: " + member.report.getTrouble() + "."));
         }
         return safe;
     }
@@ -146,9 +161,14 @@ public final class MapPlanner {
             lacking.sort(Comparator.comparing(Member::hasTrouble));
             Map<String, String> sources = new HashMap<>();
             for (int i = 0; i < Math.min(lacking.size(), TAKERS_PER_HOLDER * holders.size()); i++) {
-                sources.put(lacking.get(i).name, holders.get(Math.floorMod(i + nowNanos / TURN_NANOS, holders.size())).name);
+                sources.put(
+                        lacking.get(i).name,
+                        holders.get(Math.floorMod(i + nowNanos / TURN_NANOS, holders.size())).name);
             }
-            var told = MapSpread.newBuilder().setFile(file).setLost(holders.isEmpty() && lacking.stream().allMatch(member -> member.report.getRead())).setLacking(lacking.size());
+            var told = MapSpread.newBuilder()
+                    .setFile(file)
+                    .setLost(holders.isEmpty() && lacking.stream().allMatch(member -> member.report.getRead()))
+                    .setLacking(lacking.size());
             return new Spread(told, holders, lacking, sources);
         });
     }

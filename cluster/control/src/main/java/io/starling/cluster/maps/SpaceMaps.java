@@ -1,6 +1,5 @@
 package io.starling.cluster.maps;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
@@ -14,13 +13,15 @@ import io.starling.model.MapRules;
 import io.starling.roads.RoadMap;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes callers' requests for the maps of one space to the agent's thread. */
 final class SpaceMaps implements MapPort {
-    private static final String NOT_CURRENT = "The node has not heard of its cluster's maps lately. Try again, or try another node.";
+    private static final String NOT_CURRENT =
+            "The node has not heard of its cluster's maps lately. Try again, or try another node.";
     private static final int MOST_UPLOADS = 4;
 
     private final MapKeeper keeper;
@@ -50,7 +51,12 @@ final class SpaceMaps implements MapPort {
 
     @Override
     public List<MapInfo> known() {
-        return keeper.catalog().maps().filter(entry -> entry.getSpace() == space).sorted(Comparator.comparing(MapEntry::getName)).map(this::describe).toList();
+        return keeper.catalog()
+                .maps()
+                .filter(entry -> entry.getSpace() == space)
+                .sorted(Comparator.comparing(MapEntry::getName))
+                .map(this::describe)
+                .toList();
     }
 
     /** An absent map is deleted too, since a put of it may be on its way. */
@@ -86,7 +92,10 @@ final class SpaceMaps implements MapPort {
     /** No acknowledged change that a caller has seen is newer than what this node knew when the call arrived. */
     private MapEntry.Builder wishFor(String name, long seen) {
         long known = Math.max(1, keeper.catalog().version());
-        return MapEntry.newBuilder().setSpace(space).setName(name).setVersion(seen <= 0 ? known : Math.min(seen, known));
+        return MapEntry.newBuilder()
+                .setSpace(space)
+                .setName(name)
+                .setVersion(seen <= 0 ? known : Math.min(seen, known));
     }
 
     private MapInfo describe(MapEntry entry) {
@@ -135,13 +144,15 @@ final class SpaceMaps implements MapPort {
         }
 
         void begin() {
-            Optional<String> limit = keeper.catalog().refusal(wish.clone().setFile(MapFile.getDefaultInstance()).build());
+            Optional<String> limit = keeper.catalog()
+                    .refusal(wish.clone().setFile(MapFile.getDefaultInstance()).build());
             if (!keeper.isCurrent()) {
                 reply.unavailable(NOT_CURRENT);
             } else if (isBeforeMaps() || limit.isPresent()) {
                 onInvalid.accept(limit.orElse(MapRules.NEEDS_UPGRADE));
             } else if (Collections.frequency(keeper.uploads, space) >= MOST_UPLOADS) {
-                reply.unavailable("The node is taking " + MOST_UPLOADS + " maps of this space, which is its limit. Try again soon.");
+                reply.unavailable("The node is taking " + MOST_UPLOADS
+                        + " maps of this space, which is its limit. Try again soon.");
             } else {
                 keeper.uploads.add(space);
                 draft = keeper.folder().newDraft(this::onFailure);
@@ -153,7 +164,10 @@ final class SpaceMaps implements MapPort {
         }
 
         private void onStored(RoadMap map) {
-            wish.getFileBuilder().setHash(map.hash()).setBytes(map.file().limit()).setProfile(map.profile().word());
+            wish.getFileBuilder()
+                    .setHash(map.hash())
+                    .setBytes(map.file().limit())
+                    .setProfile(map.profile().word());
             keeper.wish(wish.build(), reply, onInvalid, () -> reply.done(describe(wish.build())));
         }
 

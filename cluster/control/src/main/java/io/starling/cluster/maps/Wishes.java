@@ -48,7 +48,8 @@ final class Wishes {
 
     void tick() {
         if (!waiting.isEmpty() && env.nanos() - heardNanos > PATIENCE_NANOS) {
-            waiting.forEach(wish -> wish.reply.unavailable("The node has lost its leader, so the map may or may not have changed. Try again."));
+            waiting.forEach(wish -> wish.reply.unavailable(
+                    "The node has lost its leader, so the map may or may not have changed. Try again."));
             waiting.clear();
         }
     }
@@ -67,7 +68,8 @@ final class Wishes {
         }
         MapEntry now = catalog.entry(wish.entry.getSpace(), wish.entry.getName());
         if (!now.getFile().equals(wish.entry.getFile())) {
-            wish.reply.outdated("Another call has put or deleted the map " + wish.entry.getName() + " meanwhile. Look at it, and call again.");
+            wish.reply.outdated("Another call has put or deleted the map " + wish.entry.getName()
+                    + " meanwhile. Look at it, and call again.");
             return true;
         } else if (orders.getKnownToAll() >= now.getVersion()) {
             wish.onGranted.run();

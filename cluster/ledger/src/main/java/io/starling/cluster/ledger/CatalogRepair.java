@@ -114,7 +114,8 @@ final class CatalogRepair {
 
     void onChunk(EditionsChunk chunk) {
         Fetch own = fetch;
-        if (own == null || !chunks.take(chunk.getAsk().getToken(), chunk.getAsk().getAfter())) {
+        if (own == null
+                || !chunks.take(chunk.getAsk().getToken(), chunk.getAsk().getAfter())) {
             return;
         }
         own.editions.addAll(chunk.getPart().getEditionsList());
@@ -174,6 +175,10 @@ final class CatalogRepair {
 
     private void send(String source, long token, long after) {
         var ask = EditionsAsk.newBuilder().setToken(token).setAfter((int) after);
-        Mail.toLedger(env, source, LedgerMessage.newBuilder().setFenceRepair(FenceRepair.newBuilder().setEditionsAsk(ask)));
+        Mail.toLedger(
+                env,
+                source,
+                LedgerMessage.newBuilder()
+                        .setFenceRepair(FenceRepair.newBuilder().setEditionsAsk(ask)));
     }
 }

@@ -39,7 +39,9 @@ final class RoadQueries implements QueryPort {
             return;
         }
         check(query);
-        find(mapOf(query), reply).map(map -> new RoadQuery(query, map)).ifPresent(tied -> regions.query(tied.forRegions, reply.after(tied::forCaller)));
+        find(mapOf(query), reply)
+                .map(map -> new RoadQuery(query, map))
+                .ifPresent(tied -> regions.query(tied.forRegions, reply.after(tied::forCaller)));
     }
 
     @Override
@@ -62,9 +64,13 @@ final class RoadQueries implements QueryPort {
                 asked.set(i, query.forRegions);
             }
         }
-        regions.queryAll(asked, reply.after(answers -> IntStream.range(0, answers.size())
-                .mapToObj(i -> Optional.ofNullable(tied.get(i)).map(query -> query.forCaller(answers.get(i))).orElse(answers.get(i)))
-                .toList()));
+        regions.queryAll(
+                asked,
+                reply.after(answers -> IntStream.range(0, answers.size())
+                        .mapToObj(i -> Optional.ofNullable(tied.get(i))
+                                .map(query -> query.forCaller(answers.get(i)))
+                                .orElse(answers.get(i)))
+                        .toList()));
     }
 
     @Override
@@ -82,8 +88,10 @@ final class RoadQueries implements QueryPort {
         try {
             Optional<RoadMap> map = maps.find(name);
             if (map.isEmpty()) {
-                reply.unavailable(regions.unready().map(Unready::reason).orElse(
-                        "The node does not have the map " + name + " yet. Try another node, or see `starling maps list`."));
+                reply.unavailable(regions.unready()
+                        .map(Unready::reason)
+                        .orElse("The node does not have the map " + name
+                                + " yet. Try another node, or see `starling maps list`."));
             }
             return map;
         } catch (BadInput unknown) {

@@ -33,7 +33,9 @@ final class RoadQuery {
         lonE7 = Degrees.toE7(nearest.getLon());
         latE7 = Degrees.toE7(nearest.getLat());
         offRoad = new Snapper(map).ofRider(lonE7, latE7).length == 0;
-        nearest.setMaxMeters(offRoad ? 0 : metric.span(metric.most)).getRoadBuilder().setMap(RoadMap.text(map.hash()));
+        nearest.setMaxMeters(offRoad ? 0 : metric.span(metric.most))
+                .getRoadBuilder()
+                .setMap(RoadMap.text(map.hash()));
         forRegions = tied.build();
     }
 
@@ -54,7 +56,10 @@ final class RoadQuery {
             public ByteString next() {
                 Answer.Builder part = Encodings.parse(Answer.parser(), parts.next()).toBuilder();
                 part.getMembersBuilderList().forEach(RoadQuery.this::convert);
-                return part.setMap(forRegions.getNearest().getRoad().getMap()).setOffRoad(offRoad).build().toByteString();
+                return part.setMap(forRegions.getNearest().getRoad().getMap())
+                        .setOffRoad(offRoad)
+                        .build()
+                        .toByteString();
             }
         };
     }

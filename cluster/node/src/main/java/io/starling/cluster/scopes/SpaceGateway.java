@@ -1,18 +1,18 @@
 package io.starling.cluster.scopes;
 
-import io.starling.api.v1.MapInfo;
-import io.starling.cluster.port.QueryPort;
-import io.starling.cluster.port.MapPort;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
 import io.starling.cluster.events.FenceGateway;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.port.Stamp;
@@ -61,7 +61,10 @@ public final class SpaceGateway implements SpacePort {
         return accounts.named(name)
                 .map(account -> account.number == SpacePrefix.DEFAULT
                         ? ofDefault
-                        : ports(account.number, new SpaceWrites(writes, account, admin), new SpaceQueries(queries, account, this)));
+                        : ports(
+                                account.number,
+                                new SpaceWrites(writes, account, admin),
+                                new SpaceQueries(queries, account, this)));
     }
 
     @Override
@@ -148,7 +151,8 @@ public final class SpaceGateway implements SpacePort {
     @Override
     public List<MapInfo> allMaps() {
         return accounts.all().stream()
-                .flatMap(account -> admin.maps(account.number).known().stream().map(map -> map.toBuilder().setSpace(account.name()).build()))
+                .flatMap(account -> admin.maps(account.number).known().stream()
+                        .map(map -> map.toBuilder().setSpace(account.name()).build()))
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.starling.cluster.region;
 
-import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.parts.Install;
 import io.starling.cluster.parts.PartCensus;
 import io.starling.cluster.parts.PartIds;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.parts.PartialEntries.Kind;
 import io.starling.cluster.parts.Session;
 import io.starling.cluster.wire.Orders;

@@ -38,10 +38,10 @@ final class HostedPart {
     private long tagSubscriber = NO_SUBSCRIBER;
 
     /**
- * Returns false if it is by road, and the node lacks its map.
- *
- * @param bytes the array that the install was read from
- */
+     * Returns false if it is by road, and the node lacks its map.
+     *
+     * @param bytes the array that the install was read from
+     */
     boolean start(Install install, byte[] bytes, HostedRegion in, long tag) {
         if (install.tags) {
             k = 0;
@@ -85,7 +85,10 @@ final class HostedPart {
         if (query.hasNearest()) {
             query.getNearestBuilder().setLon(Degrees.fromE7(install.lonE7)).setLat(Degrees.fromE7(install.latE7));
             if (query.getNearest().hasRoad()) {
-                return in.maps.find(query.getNearest().getRoad().getMap()).map(map -> index.watch(query.build(), map, install.reachMeters, tag)).orElse(NO_MAP);
+                return in.maps
+                        .find(query.getNearest().getRoad().getMap())
+                        .map(map -> index.watch(query.build(), map, install.reachMeters, tag))
+                        .orElse(NO_MAP);
             }
             return index.watch(query.build(), install.reachMeters, true, tag);
         }

@@ -1,7 +1,7 @@
 package io.starling.cluster.region;
 
-import io.starling.cluster.env.RoadMaps;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.RoadMaps;
 import io.starling.cluster.feed.RegionFeed;
 import io.starling.cluster.feed.RegionSink;
 import io.starling.cluster.memory.QueryRoom;

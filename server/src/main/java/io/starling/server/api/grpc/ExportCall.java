@@ -1,12 +1,12 @@
 package io.starling.server.api.grpc;
 
-import io.starling.api.v1.MapInfo;
-import java.util.List;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.MapInfo;
 import io.starling.cluster.port.WritePort;
 import io.starling.model.SpaceRules;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +25,7 @@ final class ExportCall extends SingleCall<ExportRequest> {
     void answer(ExportRequest request) {
         boolean all = request.getAllSpaces() && scope.spansAll();
         maps = all ? scope.ports.spaces().allMaps() : scope.ports.maps().known();
-        export = all
-                ? scope.ports.spaces().exportAll()
-                : scope.ports.writes().export();
+        export = all ? scope.ports.spaces().exportAll() : scope.ports.writes().export();
         wantsPart.set(true);
         drained();
     }

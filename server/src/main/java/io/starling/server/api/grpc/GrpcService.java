@@ -1,8 +1,5 @@
 package io.starling.server.api.grpc;
 
-import io.starling.api.v1.DeleteMapReply;
-import io.starling.api.v1.DeleteMapRequest;
-import io.starling.model.MapRules;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
@@ -27,6 +24,8 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.starling.api.CallHeaders;
+import io.starling.api.v1.DeleteMapReply;
+import io.starling.api.v1.DeleteMapRequest;
 import io.starling.api.v1.DeleteSpaceReply;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.DrainRequest;
@@ -40,6 +39,7 @@ import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.UpgradeRequest;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
+import io.starling.model.MapRules;
 import io.starling.model.QueryRules;
 import io.starling.model.SpaceRules;
 import io.starling.model.WriteRules;
@@ -196,7 +196,10 @@ public final class GrpcService {
                         (request, call) -> ports.spaces().list(call.reply(list -> answer(call, list)))),
                 unary(StarlingGrpc.getDeleteSpaceMethod(), Role.OPERATOR, this::deleteSpace),
                 method(StarlingGrpc.getPutMapMethod(), Role.ADMIN, PutMapCall::new),
-                unary(StarlingGrpc.getListMapsMethod(), Role.READ, (request, call) -> call.scope.ports.maps().list(call.reply(list -> answer(call, list)))),
+                unary(
+                        StarlingGrpc.getListMapsMethod(),
+                        Role.READ,
+                        (request, call) -> call.scope.ports.maps().list(call.reply(list -> answer(call, list)))),
                 unary(StarlingGrpc.getDeleteMapMethod(), Role.ADMIN, GrpcService::deleteMap),
                 unary(StarlingGrpc.getInitMethod(), Role.OPERATOR, this::init),
                 unary(StarlingGrpc.getUpgradeMethod(), Role.OPERATOR, this::upgrade),

@@ -25,14 +25,16 @@ final class PutMapCall extends Call<MapPiece> {
             return;
         } else if (own == null) {
             MapRules.checkName(piece.getName());
-            own = scope.ports.maps().put(
-                    piece.getName(),
-                    piece.getSeen(),
-                    reply(map -> {
-                        send(map);
-                        finish();
-                    }),
-                    error -> fail(Status.INVALID_ARGUMENT, error));
+            own = scope.ports
+                    .maps()
+                    .put(
+                            piece.getName(),
+                            piece.getSeen(),
+                            reply(map -> {
+                                send(map);
+                                finish();
+                            }),
+                            error -> fail(Status.INVALID_ARGUMENT, error));
             upload = own;
         }
         own.add(piece.getContent(), () -> {

@@ -28,7 +28,11 @@ final class MapCalls {
     static Route route(HttpMethod method, String name) {
         return method.equals(HttpMethod.DELETE)
                 ? new Route(method, Role.ADMIN, exchange -> delete(exchange, name), UrlParameters.SEEN)
-                : new Route(HttpMethod.PUT, Role.ADMIN, exchange -> exchange.read(new MapBody(exchange, name)), UrlParameters.SEEN);
+                : new Route(
+                        HttpMethod.PUT,
+                        Role.ADMIN,
+                        exchange -> exchange.read(new MapBody(exchange, name)),
+                        UrlParameters.SEEN);
     }
 
     static void list(Exchange exchange) {
@@ -38,12 +42,15 @@ final class MapCalls {
     private static void delete(Exchange exchange, String name) {
         MapRules.checkName(name);
         long seen = UrlParameters.whole(exchange.request, UrlParameters.SEEN);
-        LateCopies.unlessSeen(seen, exchange, () -> exchange.ports().maps().delete(name, seen, exchange.reply(existed -> {
-            if (!existed) {
-                throw new Refusal(HttpResponseStatus.NOT_FOUND, MapRules.unknown(name));
-            }
-            exchange.response.end("{\"deleted\":true}\n".getBytes(StandardCharsets.UTF_8));
-        })));
+        LateCopies.unlessSeen(
+                seen,
+                exchange,
+                () -> exchange.ports().maps().delete(name, seen, exchange.reply(existed -> {
+                    if (!existed) {
+                        throw new Refusal(HttpResponseStatus.NOT_FOUND, MapRules.unknown(name));
+                    }
+                    exchange.response.end("{\"deleted\":true}\n".getBytes(StandardCharsets.UTF_8));
+                })));
     }
 
     private static void answer(Exchange exchange, Message message) throws IOException {
@@ -64,16 +71,23 @@ final class MapCalls {
             MapRules.checkName(name);
             MapRules.checkSize(HttpUtil.getContentLength(exchange.request, 1L));
             seen = UrlParameters.whole(exchange.request, UrlParameters.SEEN);
-            upload = exchange.ports().maps().put(name, seen, exchange.reply(map -> answer(exchange, map)), error -> exchange.run(() -> {
-                throw new BadInput(error);
-            }));
+            upload = exchange.ports()
+                    .maps()
+                    .put(
+                            name,
+                            seen,
+                            exchange.reply(map -> answer(exchange, map)),
+                            error -> exchange.run(() -> {
+                                throw new BadInput(error);
+                            }));
             exchange.whenOver(upload::close);
         }
 
         @Override
         public void chunk(byte[] bytes) {
             unwrittenBytes += bytes.length;
-            upload.add(UnsafeByteOperations.unsafeWrap(bytes), () -> exchange.run(() -> unwrittenBytes -= bytes.length));
+            upload.add(
+                    UnsafeByteOperations.unsafeWrap(bytes), () -> exchange.run(() -> unwrittenBytes -= bytes.length));
         }
 
         @Override

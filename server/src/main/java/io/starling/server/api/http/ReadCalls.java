@@ -1,10 +1,10 @@
 package io.starling.server.api.http;
 
-import io.starling.cluster.port.QueryPort;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.QueryPort;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
 import io.starling.model.WriteRules;

@@ -55,7 +55,8 @@ final class MemberFields {
                         Member.MARKS_FIELD_NUMBER,
                         Member.FIELDS_FIELD_NUMBER,
                         Member.SPEED_FIELD_NUMBER,
-Member.ROAD_SECONDS_FIELD_NUMBER, Member.ROAD_METERS_FIELD_NUMBER,
+                        Member.ROAD_SECONDS_FIELD_NUMBER,
+                        Member.ROAD_METERS_FIELD_NUMBER,
                         Member.HEADING_FIELD_NUMBER -> {
                     marked |= field.number() == Member.MARKS_FIELD_NUMBER;
                     including |= field.number() >= Member.FIELDS_FIELD_NUMBER;

@@ -1,7 +1,5 @@
 package io.starling.server.api.json;
 
-import io.starling.api.v1.Road;
-import io.starling.model.MapRules;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
@@ -9,9 +7,11 @@ import io.starling.api.v1.IdList;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Range;
+import io.starling.api.v1.Road;
 import io.starling.model.BadInput;
 import io.starling.model.Includes;
 import io.starling.model.Limits;
+import io.starling.model.MapRules;
 import io.starling.model.QueryRules;
 import java.io.IOException;
 

@@ -98,7 +98,10 @@ public final class ResultWriter {
     private void road(Bytes answer) throws IOException {
         for (Fields field = new Fields(answer.array(), answer.from(), answer.to()); field.next(); ) {
             if (field.number() == Answer.MAP_FIELD_NUMBER) {
-                json.writeStringField("map", new String(field.bytes(), field.start(), field.end() - field.start(), StandardCharsets.US_ASCII));
+                json.writeStringField(
+                        "map",
+                        new String(
+                                field.bytes(), field.start(), field.end() - field.start(), StandardCharsets.US_ASCII));
             } else if (field.number() == Answer.OFF_ROAD_FIELD_NUMBER) {
                 json.writeBooleanField("offRoad", true);
             }

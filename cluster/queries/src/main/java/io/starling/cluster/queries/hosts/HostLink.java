@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.hosts;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import io.starling.cluster.wire.RegionMessage;
 import io.starling.model.Invariant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** The gateway's end of its sessions with one region host: the orders to send, and what the host has said of itself. */
@@ -52,7 +52,6 @@ public final class HostLink {
 
     /** Until when it is taken to lack a road map, if it has ever refused a part for that. */
     public OptionalLong lacksMapUntilNanos = OptionalLong.empty();
-
 
     /** An array of just this link, which nobody may change. */
     public final HostLink[] alone = {this};

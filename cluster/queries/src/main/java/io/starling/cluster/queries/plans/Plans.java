@@ -309,7 +309,11 @@ public final class Plans implements Hosts.Listener {
         switch (notice.kind) {
             case DEAR -> dear.note(table.plan(part), notice.load, env.nanos());
             case EVICTED -> giveWay(part, Resting.Cause.HOST_TIME, notice.load);
-            case REFUSED -> giveWay(part, notice.load == PartialEntries.LACKS_MAP ? Resting.Cause.HOST_MAP : Resting.Cause.HOST_MEMORY, 0);
+            case REFUSED ->
+                giveWay(
+                        part,
+                        notice.load == PartialEntries.LACKS_MAP ? Resting.Cause.HOST_MAP : Resting.Cause.HOST_MEMORY,
+                        0);
             case ENDED -> lose(part);
             case WHOLE, UNFINISHED, AWAITING_PULL, PUT_OFF ->
                 giveWay(placer.snapshots.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.plans;
 
-import java.util.OptionalLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.cuts.Strain;
@@ -8,6 +7,7 @@ import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +163,9 @@ final class Resting {
     private boolean goesToTwinWithMap(Plan plan, Route route, long nowNanos) {
         route.link.lacksMapUntilNanos = OptionalLong.of(nowNanos + LEAST_RELAPSE_NANOS);
         Twins twins = hosts.map().twinsOf(route.box);
-        Route twin = twins == null ? null : twins.find(other -> nowNanos - other.link.lacksMapUntilNanos.orElse(nowNanos) >= 0);
+        Route twin = twins == null
+                ? null
+                : twins.find(other -> nowNanos - other.link.lacksMapUntilNanos.orElse(nowNanos) >= 0);
         if (twin != null) {
             publisher.relocate(plan, twin, Upset.RESTED);
         }
