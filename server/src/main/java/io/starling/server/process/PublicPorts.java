@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node offers to clients and to Prometheus. A node with neither port never loads this class or its libraries. */
 final class PublicPorts {
-    private static final int CORES_PER_THREAD = 3;
-    private static final int MOST_THREADS = 8;
+    private static final int CORES_PER_THREAD = 2;
+    private static final int MOST_THREADS = 16;
 
     private final NodeConfig.Listeners listeners;
     private final @Nullable Tls tls;

@@ -8,6 +8,7 @@ import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.net.Sockets;
+import io.starling.server.net.Wakes;
 import io.starling.server.transport.Endpoint;
 import io.starling.server.transport.Frame;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ final class ActorLoop extends SingleThreadIoEventLoop {
     private final ThreadPlatform platform;
     private final @Nullable Sharing sharing;
     private final List<ActorRunner> actors = new ArrayList<>();
+    private final Wakes wakes = new Wakes();
     private @Nullable ScheduledFuture<?> alarm;
     private long alarmNanos;
 
@@ -93,10 +95,8 @@ final class ActorLoop extends SingleThreadIoEventLoop {
     protected boolean runAllTasks(long timeoutNanos) {
         workload.begin();
         runScheduledAndExecutorTasks(1);
-        for (int i = 0; i < actors.size(); i++) {
-            if (!actors.get(i).isApart()) {
-                actors.get(i).turnIfDue();
-            }
+        if (!actors.isEmpty()) { // The thread starts before it has its endpoint.
+            takeTurns();
         }
         long now = workload.end();
         if (sharing != null) {
@@ -104,6 +104,28 @@ final class ActorLoop extends SingleThreadIoEventLoop {
         }
         setAlarm(now);
         return true;
+    }
+
+    /** The actors for queries follow each other, and what they send costs no more packets and wake-ups than one's would. */
+    private void takeTurns() {
+        endpoint.flush();
+        for (int i = 0; i < actors.size(); i++) {
+            ActorRunner actor = actors.get(i);
+            if (actor.isApart()) {
+                continue;
+            } else if (actor.self.isQueries()) {
+                wakes.hold();
+            } else {
+                letGo();
+            }
+            actor.turnIfDue();
+        }
+        letGo();
+    }
+
+    private void letGo() {
+        wakes.release();
+        endpoint.flush();
     }
 
     private void setAlarm(long nowNanos) {

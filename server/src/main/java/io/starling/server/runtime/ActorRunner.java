@@ -55,7 +55,7 @@ final class ActorRunner {
         this.loop = loop;
         name = Slots.name(self.slot());
         flows = new Flows(self, this::post, () -> actor);
-        outbox = new Outbox(loop);
+        outbox = new Outbox(loop, !self.isQueries());
         loans = new Loans(platform.transport.pool());
     }
 

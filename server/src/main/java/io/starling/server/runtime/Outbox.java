@@ -9,6 +9,7 @@ import java.util.List;
 /** Takes one actor's frames to the sockets of its loop, from whichever thread the actor is on. */
 final class Outbox {
     private final ActorLoop loop;
+    private final boolean prompt;
     private List<Letter> letters = new ArrayList<>();
 
     /** What was handed to the loop must be written first, also once the actor is back there. */
@@ -18,7 +19,9 @@ final class Outbox {
 
     private record Letter(Address endpoint, Flow flow, ByteBuf frame) {}
 
-    Outbox(ActorLoop loop) {
+    /** @param prompt whether its frames leave at once. If not, they leave with the others of the loop's pass. */
+    Outbox(ActorLoop loop, boolean prompt) {
+        this.prompt = prompt;
         this.loop = loop;
     }
 
@@ -48,6 +51,8 @@ final class Outbox {
         for (Letter letter : batch) {
             loop.endpoint.write(letter.endpoint, letter.flow, letter.frame);
         }
-        loop.endpoint.flush();
+        if (prompt) {
+            loop.endpoint.flush();
+        }
     }
 }

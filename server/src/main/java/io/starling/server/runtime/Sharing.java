@@ -1,5 +1,6 @@
 package io.starling.server.runtime;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ final class Sharing {
     private static final double FULL = 0.85;
 
     private static final double ROOMY = 0.75;
+
+    private record Load(ActorRunner actor, double share) {}
 
     private final Workload loop;
     private final List<ActorRunner> actors;
@@ -44,25 +47,27 @@ final class Sharing {
         }
     }
 
-    /** Sends the busiest away from a full loop, or takes back the idlest if it fits. */
+    /** Sends the busiest away from a full loop until it has room, or takes back the idlest if it fits. */
     private void balance(long nowNanos) {
         double load = shareOf(loop, nowNanos);
-        boolean full = load > FULL;
-        ActorRunner chosen = null;
-        double chosenShare = full ? 0 : ROOMY - load;
-        for (ActorRunner actor : actors) {
-            double share = shareOf(actor.workload, nowNanos);
-            if (full
-                    ? !actor.isApart() && share > chosenShare
-                    : actor.isApart() && share < chosenShare && isCalm(actor, nowNanos)) {
-                chosen = actor;
-                chosenShare = share;
-            }
+        List<Load> idlestFirst = actors.stream()
+                .map(actor -> new Load(actor, shareOf(actor.workload, nowNanos)))
+                .sorted(Comparator.comparingDouble(Load::share))
+                .toList();
+        if (load <= FULL) {
+            double spare = ROOMY - load;
+            idlestFirst.stream()
+                    .filter(each -> each.actor.isApart() && each.share < spare && isCalm(each.actor, nowNanos))
+                    .findFirst()
+                    .ifPresent(each -> each.actor.recall());
+            return;
         }
-        if (chosen != null && full) {
-            chosen.goApart();
-        } else if (chosen != null) {
-            chosen.recall();
+        for (int i = idlestFirst.size() - 1; i >= 0 && load > ROOMY; i--) {
+            Load busiest = idlestFirst.get(i);
+            if (!busiest.actor.isApart() && busiest.share > 0) {
+                busiest.actor.goApart();
+                load -= busiest.share;
+            }
         }
     }
 

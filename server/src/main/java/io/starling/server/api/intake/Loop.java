@@ -4,6 +4,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.internal.PlatformDependent;
+import io.starling.server.net.Wakes;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.OptionalLong;
@@ -61,6 +62,8 @@ final class Loop extends SingleThreadIoEventLoop {
     private final Lines newcomers = new Lines();
     private final Lines line = new Lines();
     private final AtomicInteger connections = new AtomicInteger();
+    private final Runnable waking = this::wakeNow;
+    private final CpuShare cpu;
     private long turn;
     private long roundEndNanos;
     private int reads;
@@ -92,6 +95,7 @@ final class Loop extends SingleThreadIoEventLoop {
         handedNanos = polledNanos;
         mostHandedNanos = polledNanos;
         beatNanos = polledNanos;
+        cpu = new CpuShare(polledNanos);
     }
 
     /** Any thread may ask. */
@@ -167,6 +171,11 @@ final class Loop extends SingleThreadIoEventLoop {
         return connections.get();
     }
 
+    /** Whether it has lately used half a core. Any thread may ask. */
+    boolean isBusy() {
+        return cpu.recent(clock.getAsLong()) > 0.5;
+    }
+
     /** Any thread may call. */
     void expectBeat(long nanos) {
         beatNanos = nanos;
@@ -223,6 +232,10 @@ final class Loop extends SingleThreadIoEventLoop {
     }
 
     private void wake() {
+        Wakes.run(waking);
+    }
+
+    private void wakeNow() {
         Thread thread = resting;
         if (thread == null) {
             wakeup(inEventLoop());
@@ -257,6 +270,7 @@ final class Loop extends SingleThreadIoEventLoop {
         pacedNanos = 0;
         boolean wanted = pollWanted;
         long startNanos = clock.getAsLong();
+        cpu.sample(startNanos);
         int events = super.runIo();
         serveLine();
         if (events < FULL_POLL) {

@@ -21,11 +21,20 @@ import java.util.function.LongSupplier;
 
 /**
  * The public port's event loops. The first accepts, and answers for a new connection until that one's own loop does, so
- * it is asked first. It also keeps the first few connections, which spares a gateway with few callers the wake-ups of
- * other threads. A crowd goes to the others, so that the kernel's queue of new connections does not overflow.
+ * it is asked first. It keeps only a few connections. A crowd goes to the others, so that the kernel's queue of new
+ * connections does not overflow.
+ *
+ * <p>A connection stays on its loop, and nobody knows at first how much it will bring. So a node with cores for it spreads
+ * even the first few. A small node keeps those on one loop, which spares it wake-ups.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     public static final int FEW_CONNECTIONS = 32;
+
+    /** A node with so few threads has no core for a second busy loop. */
+    private static final int FEW_THREADS = 2;
+
+    private static final Comparator<Loop> BY_LOAD =
+            Comparator.comparing(Loop::isBusy).thenComparingInt(Loop::connections);
 
     private final LongSupplier clock;
     private final List<Loop> loops = new ArrayList<>();
@@ -63,9 +72,14 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     }
 
     private Loop loopForNext() {
-        return loops.get(0).connections() < FEW_CONNECTIONS && loops.stream().noneMatch(Loop::isFlooded)
-                ? loops.get(0)
-                : Collections.min(loops.subList(1, loops.size()), Comparator.comparingInt(Loop::connections));
+        Loop first = loops.get(0);
+        int threads = loops.size() - 1;
+        boolean calm = first.connections() < FEW_CONNECTIONS
+                && !first.isBusy()
+                && loops.stream().noneMatch(Loop::isFlooded);
+        return Collections.min(
+                calm ? loops.subList(0, threads <= FEW_THREADS ? 1 : threads) : loops.subList(1, loops.size()),
+                BY_LOAD);
     }
 
     /** The bootstrap gets connections that have their loop already. */
