@@ -108,6 +108,11 @@ public interface Env {
     /** Returns a new lane, for blocking disk work that must not hold up the actor. */
     Lane newLane(String name);
 
+    /** Returns a lane for long computations, whose jobs use no disk. */
+    default Lane newAside(String name) {
+        return newLane(name);
+    }
+
     Meters meters();
 
     /** The same for all the node's actors. */

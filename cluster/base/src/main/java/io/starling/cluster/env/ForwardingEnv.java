@@ -122,6 +122,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public Lane newAside(String name) {
+        return env.newAside(name);
+    }
+
+    @Override
     public NodeRoom room() {
         return env.room();
     }

@@ -166,6 +166,15 @@ final class SimEnv extends SimThread implements Env {
     }
 
     @Override
+    public Lane newAside(String name) {
+        SimThread thread = node.newThread();
+        return (job, then) -> thread.execute(() -> {
+            job.run();
+            process.after(node.asideNanos, () -> execute(then));
+        });
+    }
+
+    @Override
     public Address self() {
         return self;
     }

@@ -98,6 +98,7 @@ public final class SimNode implements Platform {
     long clockErrorMicros;
     long minLaneNanos = 100_000;
     long maxLaneNanos = 1_000_000;
+    long asideNanos;
     IntToDoubleFunction busy = slot -> USUAL_BUSY;
 
     SimNode(World world, String name) {
@@ -311,6 +312,11 @@ public final class SimNode implements Platform {
     public void laneDelay(long minNanos, long maxNanos) {
         minLaneNanos = minNanos;
         maxLaneNanos = maxNanos;
+    }
+
+    /** Sets how long each job takes that an actor runs aside. */
+    public void asideDelay(long nanos) {
+        asideNanos = nanos;
     }
 
     /** Limits what the node's lanes write, all together. */

@@ -142,7 +142,7 @@ final class Drains {
     }
 
     private Optional<String> lackOfMajority(CutNews news, List<NodeRecord> rest, int staying) {
-        int size = planner.membership.sizeWith(staying, news.getSnapshot());
+        int size = planner.census.sizeWith(staying, news.getSnapshot());
         return 2 * rest.size() > size
                 ? Optional.empty()
                 : Optional.of(

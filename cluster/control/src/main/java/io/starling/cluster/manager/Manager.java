@@ -16,6 +16,7 @@ public final class Manager implements Actor {
     private final ClusterMeters meters;
 
     private @Nullable Term term;
+    private Env.@Nullable Lane planner;
 
     public Manager(Env env, NodeSettings settings) {
         this.env = env;
@@ -50,13 +51,20 @@ public final class Manager implements Actor {
         }
         if (term != null) {
             term.stop();
-            meters.clear();
+            planner().submit(meters::clear, () -> {}); // After a turn that is under way.
         }
         if (message.getElected().getConfiguration().getCluster() != 0) {
             // An outdated cluster migrates here: the term's first change commits this level, before it admits any
             // process.
             env.level().raiseTo(env.level().onward());
         }
-        term = message.hasElected() ? new Term(env, settings, message.getTerm(), message.getElected(), meters) : null;
+        term = message.hasElected()
+                ? new Term(env, planner(), settings, message.getTerm(), message.getElected(), meters)
+                : null;
+    }
+
+    private Env.Lane planner() {
+        planner = planner == null ? env.newAside("planner") : planner;
+        return planner;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Level;
+import io.starling.cluster.manager.members.Census;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
@@ -29,6 +30,7 @@ final class Planner {
     /** When nodes start or return together, the time for the slower ones to arrive before work is given out. */
     private static final long GATHER_NANOS = SECONDS.toNanos(3);
 
+    final Census census;
     final Membership membership;
     final Soundness soundness;
     final Replicas replicas;
@@ -75,6 +77,7 @@ final class Planner {
         membersChangedNanos = nowNanos;
         roundNanos = nowNanos - ROUND_NANOS;
         restarted = !configuration.isMember(self, incarnation);
+        census = new Census(configuration);
         membership = new Membership(configuration, roll, self, nowNanos);
         soundness = new Soundness(configuration, roll);
         replicas = new Replicas(configuration, roll, soundness, nowNanos);
@@ -150,7 +153,7 @@ final class Planner {
         regions.plan(change, views.relays(), pace.lateness(), nowNanos);
         outage.review(change, regions.round);
         maps.plan(change, news.getSnapshot(), nowNanos);
-        advice.setGrowthLimit(fullness.growthLimit()).addAllVoters(voters.wanted(situation));
+        advice.addAllVoters(voters.wanted(situation));
         voters.successor(membership.links(), news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
                 .or(() -> voters.betterConnected(
                         roll,

@@ -3,6 +3,7 @@ package io.starling.cluster.manager;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.manager.members.Census;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
@@ -25,6 +26,7 @@ final class Problems {
     private final Configuration configuration;
     private final Roll roll;
     private final Membership membership;
+    private final Census census;
     private final CutNews news;
     private final List<String> found = new ArrayList<>();
 
@@ -32,6 +34,7 @@ final class Problems {
         this.configuration = configuration;
         this.roll = roll;
         this.membership = membership;
+        census = new Census(configuration);
         this.news = news;
     }
 
@@ -108,18 +111,18 @@ final class Problems {
                     + ", and cannot outlive its disk. Give two more nodes the role voter.");
         }
         int size = configuration.members().size();
-        if (voters.size() < 5 && size < 5 && membership.sizeWith(size, news.getSnapshot()) >= 5) {
+        if (voters.size() < 5 && size < 5 && census.sizeWith(size, news.getSnapshot()) >= 5) {
             found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");
         }
     }
 
     private void addBareMajority() {
-        int counted = membership.counted().size();
-        int size = membership.sizeWith(counted, news.getSnapshot());
+        int counted = census.counted().size();
+        int size = census.sizeWith(counted, news.getSnapshot());
         if (size > counted && 2 * (counted - 1) <= size) {
             found.add(
                     "One more crash would stop the cluster, which needs a majority of the %d nodes that it has had in the last ten minutes. Start, replace or drain %s."
-                            .formatted(size, some(membership.missing(news.getSnapshot()))));
+                            .formatted(size, some(census.missing(news.getSnapshot()))));
         }
     }
 

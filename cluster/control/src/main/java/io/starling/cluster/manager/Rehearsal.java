@@ -82,7 +82,8 @@ final class Rehearsal extends ForwardingEnv {
         LeaderMessage leader = message.getLeader();
         NodeRecord member = configuration.member(to.node());
         if (leader.hasElected()) {
-            term = new Term(this, settings, leader.getTerm(), leader.getElected(), new ClusterMeters(meters()));
+            term = new Term(
+                    this, this::runAside, settings, leader.getTerm(), leader.getElected(), new ClusterMeters(meters()));
         } else if (leader.hasAdvice()) {
             cutter.onMessage(self(), message);
         } else if (member != null && term != null && message.getMember().hasPoll()) {
@@ -90,6 +91,11 @@ final class Rehearsal extends ForwardingEnv {
         } else if (member != null && message.hasCuts()) {
             cutter.onMessage(to, answer(member, message.getCuts()));
         }
+    }
+
+    private void runAside(Runnable job, Runnable then) {
+        job.run();
+        execute(then);
     }
 
     private MemberMessage answer(NodeRecord member, Poll poll) {

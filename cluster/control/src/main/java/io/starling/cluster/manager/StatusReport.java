@@ -9,8 +9,8 @@ import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.manager.members.Census;
 import io.starling.cluster.manager.members.Contact;
-import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.shards.Shards;
@@ -105,7 +105,7 @@ final class StatusReport {
         configuration.absences().stream()
                 .map(Absence::getNode)
                 .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
-                .forEach(node -> lost.put(Configuration.name(node), describeLost(node, Membership.LOSS_MICROS)));
+                .forEach(node -> lost.put(Configuration.name(node), describeLost(node, Census.LOSS_MICROS)));
         for (Loss loss : configuration.losses()) {
             lost.put(
                     Configuration.name(loss.getNode()),

@@ -156,11 +156,10 @@ final class Stops {
 
     private boolean couldServe(CutNews news, Predicate<NodeRecord> runs, IntFunction<List<NodeRecord>> copies) {
         // A node that an operator drains is no part of the majority that must remain.
-        List<NodeRecord> counted = planner.membership.counted().stream()
+        List<NodeRecord> counted = planner.census.counted().stream()
                 .filter(node -> node.getDrain() != NodeRecord.Drain.FULL || isGone(node))
                 .toList();
-        return 2 * counted.stream().filter(runs).count()
-                        > planner.membership.sizeWith(counted.size(), news.getSnapshot())
+        return 2 * counted.stream().filter(runs).count() > planner.census.sizeWith(counted.size(), news.getSnapshot())
                 && 2
                                 * configuration.membersAmong(news.getVotersList()).stream()
                                         .filter(runs)

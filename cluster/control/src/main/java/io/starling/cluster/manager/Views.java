@@ -11,7 +11,6 @@ import io.starling.cluster.wire.RegionRecord;
 import io.starling.cluster.wire.Relay;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,22 +61,16 @@ final class Views {
 
     /** The member's view, unless it has that already. A gateway's is large, so it gets the changes where they are known. */
     Optional<View> newerThan(String node, long version) {
-        return after(node, version).map(view -> build(view, version));
-    }
-
-    boolean hasNewerThan(String node, long version) {
-        return after(node, version).isPresent();
-    }
-
-    private Optional<Versioned> after(String node, long version) {
         if (byNode.isEmpty()) {
             update();
         }
-        return Optional.ofNullable(byNode.get(node)).filter(view -> view.version > version);
+        return Optional.ofNullable(byNode.get(node))
+                .filter(view -> view.version > version)
+                .map(view -> build(view, version));
     }
 
-    /** Works out the views anew, and returns the members whose view has changed. */
-    List<String> update() {
+    /** Works out the views anew. */
+    void update() {
         byNode.keySet().removeIf(node -> configuration.member(node) == null);
         Relays groups = relaysAnew();
         List<Region> regions = configuration.regions().stream()
@@ -98,7 +91,6 @@ final class Views {
         var shares = new ZoneShares(
                 configuration.gateways().stream().map(NodeRecord::getZone).toList(), this::zoneOf);
         long version = configuration.version();
-        List<String> changed = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
             MapHistory map = Configuration.isGateway(member)
@@ -126,10 +118,8 @@ final class Views {
                         before != null && before.content.relays.equals(content.relays) ? before.relaysVersion : version;
                 long mapVersion = before != null && sameMap ? before.mapVersion : version;
                 byNode.put(name, new Versioned(content, version, relaysVersion, map, mapVersion));
-                changed.add(name);
             }
         }
-        return changed;
     }
 
     private Map<String, List<Long>> awaitedByOwner() {

@@ -15,7 +15,7 @@ public final class Admission {
     private final Roll roll;
     private final String leader;
 
-    Admission(Configuration configuration, Roll roll, String leader) {
+    public Admission(Configuration configuration, Roll roll, String leader) {
         this.configuration = configuration;
         this.roll = roll;
         this.leader = leader;

@@ -9,13 +9,12 @@ import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from the newest process of one name. */
-public final class Contact {
+public final class Contact implements Cloneable {
     /** About a second of steps under load. */
     private static final long NEAR_STEPS = 50;
 
@@ -25,7 +24,10 @@ public final class Contact {
     /** Two quick restarts may be an operator's. So many are a loop. */
     private static final int LOOP_LIVES = 3;
 
-    private final @Nullable CopyReport[] copies = new CopyReport[Shards.COUNT];
+    private static final @Nullable CopyReport[] NO_COPIES = new CopyReport[Shards.COUNT];
+
+    /** By shard. A clone shares it, so each heartbeat replaces it. */
+    private @Nullable CopyReport[] copies = NO_COPIES;
 
     private Heartbeat beat = Heartbeat.getDefaultInstance();
     private long heardNanos;
@@ -62,6 +64,15 @@ public final class Contact {
         spanNanos = pollNanos;
     }
 
+    @Override
+    protected Contact clone() {
+        try {
+            return (Contact) super.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     void onHeartbeat(Heartbeat next, boolean ofThisTerm, long nowNanos) {
         awaitsView &= next.getNode().getPeer().equals(node().getPeer())
                 && (!ofThisTerm || next.getPolledNanos() - viewSentNanos < 0);
@@ -76,7 +87,7 @@ public final class Contact {
             roundTripNanos = nowNanos - answeredNanos;
             noteTrip(nowNanos);
         }
-        Arrays.fill(copies, null);
+        copies = next.getLedger().getCopiesCount() == 0 ? NO_COPIES : new CopyReport[Shards.COUNT];
         next.getLedger().getCopiesList().forEach(copy -> copies[copy.getShard()] = copy);
     }
 

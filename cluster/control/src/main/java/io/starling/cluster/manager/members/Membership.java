@@ -1,7 +1,5 @@
 package io.starling.cluster.manager.members;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
-
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.shards.Shards;
@@ -33,15 +31,11 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-    /** For this long, a majority must also be one of the cluster as it was before a loss. */
-    public static final long LOSS_MICROS = MINUTES.toMicros(10);
-
     private static final long UNPLANNED = Long.MAX_VALUE;
-
-    public final Admission admission;
 
     private final Configuration configuration;
     private final Roll roll;
+    private final Admission admission;
     private final Health health;
 
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
@@ -199,37 +193,6 @@ public final class Membership {
     /** Whether some drain has yet to go into a change. */
     public boolean hasDrains() {
         return !drains.isEmpty() || !retirements.isEmpty();
-    }
-
-    /** The size of which the leader needs a majority. */
-    public int recentSize(long timeMicros) {
-        return sizeWith(counted().size(), timeMicros);
-    }
-
-    /** The members that count towards that size. */
-    public List<NodeRecord> counted() {
-        return configuration.members().stream()
-                .filter(member -> !member.getLeaving() && !configuration.hasLeft(member))
-                .toList();
-    }
-
-    /** The same size, if only so many members counted. The missing nodes count too, unless others have replaced them. */
-    public int sizeWith(int counted, long timeMicros) {
-        int beforeLosses = recentLosses(timeMicros).stream()
-                .mapToInt(Loss::getMembers)
-                .max()
-                .orElse(0);
-        int unreplaced = Math.max(0, beforeLosses - configuration.members().size());
-        return counted + Math.min(unreplaced, missing(timeMicros).size());
-    }
-
-    /** The nodes that were lost lately without having said that they stop. They may be running beyond a partition. */
-    public List<String> missing(long timeMicros) {
-        return recentLosses(timeMicros).stream()
-                .map(Loss::getNode)
-                .filter(node -> node.getDrain() == NodeRecord.Drain.NONE && isAbsent(node))
-                .map(Configuration::name)
-                .toList();
     }
 
     /** Takes what gives the node that relays for a member, or else that member, and whether an upgrade is uncommitted. */
@@ -399,21 +362,11 @@ public final class Membership {
                 .build();
     }
 
-    private List<Loss> recentLosses(long timeMicros) {
-        return configuration.losses().stream()
-                .filter(loss -> isRecent(loss, timeMicros))
-                .toList();
-    }
-
     /** An absent node may run the earlier release, however long it has been cut off. */
     private List<Loss> rememberedLosses(long timeMicros, boolean upgrading) {
         return configuration.losses().stream()
-                .filter(loss -> isRecent(loss, timeMicros) || (upgrading && isAbsent(loss.getNode())))
+                .filter(loss -> Census.isRecent(loss, timeMicros) || (upgrading && isAbsent(loss.getNode())))
                 .toList();
-    }
-
-    private static boolean isRecent(Loss loss, long timeMicros) {
-        return timeMicros - loss.getSnapshot() < LOSS_MICROS;
     }
 
     /** The word may come before the node counts as absent. It holds until the node answers a later poll. */

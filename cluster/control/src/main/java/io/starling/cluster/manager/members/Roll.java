@@ -56,9 +56,11 @@ public final class Roll {
         }
     }
 
-    /** Has the node polled at the next chance. */
-    public void hurry(String node, long nowNanos) {
-        contact(node, nowNanos).pollNanos = nowNanos;
+    /** Takes on what the other has heard, and shares nothing with it that changes. So another thread can then read this one. */
+    public void copy(Roll other) {
+        contacts.clear();
+        other.contacts.forEach((node, contact) -> contacts.put(node, contact.clone()));
+        listeningNanos = other.listeningNanos;
     }
 
     /** The nodes to poll now: of the members, these others, and whoever has asked to join. */
