@@ -110,6 +110,13 @@ final class NodeCommand implements Callable<Integer> {
             description = "Threads that own regions. Default: half the cores, up to 8.")
     int hosts = Math.max(1, Math.min(MOST_DEFAULT_HOSTS, Runtime.getRuntime().availableProcessors() / 2));
 
+    @Option(
+            names = "--eager",
+            defaultValue = "${env:STARLING_EAGER:-false}",
+            description = "Has it own regions even where the cluster would let it sleep, which costs cores and time."
+                    + " Default: STARLING_EAGER, or false.")
+    boolean eager;
+
     @Option(names = "--tls", paramLabel = "DIR", description = "A folder with ca.crt, tls.crt and tls.key.")
     @Nullable
     Path tlsFolder;
@@ -202,7 +209,8 @@ final class NodeCommand implements Callable<Integer> {
                 ClusterId.parse(clusterId),
                 new Retention(
                         (long) Math.ceil(eventHours * 3.6e9),
-                        eventGigabytes == null ? 0 : (long) Math.ceil(eventGigabytes * 1e9)));
+                        eventGigabytes == null ? 0 : (long) Math.ceil(eventGigabytes * 1e9)),
+                eager);
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
         var security =
                 new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), origins, open);

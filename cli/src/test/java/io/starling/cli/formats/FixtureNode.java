@@ -57,7 +57,8 @@ final class FixtureNode implements AutoCloseable {
                 1,
                 EnumSet.allOf(NodeSettings.Role.class),
                 0,
-                FOR_EVER);
+                FOR_EVER,
+                false);
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(
                 Node.start(settings, platform, folder.level("test"), () -> {})

@@ -117,10 +117,10 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         return cores;
     }
 
-    /** A local cluster gives each JVM only its share of the cores, and their true number in this property. */
+    /** A container has only a part of them. A local cluster says in the property how many its nodes share. */
     @Override
     public int machineCores() {
-        return Integer.getInteger("starling.machine.cores", cores);
+        return Integer.getInteger("starling.machine.cores", Math.max(cores, MachineCores.read(Path.of("/sys"))));
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param hosts how many threads own regions
  * @param roles the roles that the cluster may give it
  * @param clusterId the only cluster that it may belong to, or 0 if the operator has named none
+ * @param eager whether its host is never kept in reserve
  */
 public record NodeSettings(
         String name,
@@ -23,10 +24,11 @@ public record NodeSettings(
         int hosts,
         Set<Role> roles,
         long clusterId,
-        Retention events) {
+        Retention events,
+        boolean eager) {
     public NodeSettings(
             String name, List<String> seeds, String api, String machine, String zone, int hosts, Set<Role> roles) {
-        this(name, seeds, api, machine, zone, hosts, roles, 0, Retention.DEFAULT);
+        this(name, seeds, api, machine, zone, hosts, roles, 0, Retention.DEFAULT, false);
     }
 
     public enum Role {

@@ -107,6 +107,7 @@ public final class Agent implements Actor {
                 .setMachine(settings.machine())
                 .setZone(settings.zone())
                 .setHosts(settings.regionHosts())
+                .setEager(settings.eager())
                 .setMachineCores(platform.machineCores())
                 .setMayVote(settings.roles().contains(NodeSettings.Role.VOTER))
                 .setMayKeepCopies(settings.roles().contains(NodeSettings.Role.LEDGER))

@@ -42,9 +42,6 @@ final class Pace {
     /** So many nodes in reserve take as much of a core as one host. */
     private static final int IDLE_NODES_PER_HOST = 8;
 
-    /** More hosts than this would fill a core with their rounds alone. */
-    private static final int MOST_HOSTS_PER_CORE = 8;
-
     private static final long MOST_MILLIS = 100;
     /** Rounds are joined in twos while most hosts have under half of this to spare, and in threes under a third. */
     private static final double AMPLE_SPARE_SHARE = 0.4;
@@ -104,16 +101,6 @@ final class Pace {
         long forRoles = (long) (MILLIS_PER_CENTRAL_ROLE
                 * (configuration.gateways().size() + configuration.keepers().size()));
         return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, Math.max(forHosts, forRoles)));
-    }
-
-    /**
-     * Hosts that are called up on shared cores compile for so long that all results turn stale. So they work from the start,
-     * unless they are too many for that.
-     */
-    static boolean suitsAReserve(Configuration configuration) {
-        List<NodeRecord> nodes = configuration.recentMembers();
-        double perCore = (double) Cores.hostsAmong(nodes) / Cores.of(nodes);
-        return perCore <= 1 || perCore > MOST_HOSTS_PER_CORE;
     }
 
     /** The report of the latest box's quickest host, by which writes are paced. */

@@ -4,22 +4,22 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
+import io.starling.cluster.maps.MapPlanner;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Elected;
+import io.starling.cluster.wire.MapOrders;
+import io.starling.cluster.wire.MapReport;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import io.starling.cluster.wire.MapOrders;
-import io.starling.cluster.wire.MapReport;
-import io.starling.cluster.maps.MapPlanner;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -39,7 +39,12 @@ final class Planning {
      * @param pace the part of each advice that comes from the planner
      * @param decision a change, and who should vote or lead
      */
-    record Outcome(Advice pace, Optional<Advice> decision, List<Delivery> views, Map<String, MapOrders> mapOrders, List<Desk.Answer> answers) {}
+    record Outcome(
+            Advice pace,
+            Optional<Advice> decision,
+            List<Delivery> views,
+            Map<String, MapOrders> mapOrders,
+            List<Desk.Answer> answers) {}
 
     /** What the leader knew as a turn began. */
     record Moment(CutNews news, boolean hasMajority, long timeMicros, long nanos) {}
@@ -72,7 +77,8 @@ final class Planning {
         var maps = new MapPlanner(
                 configuration,
                 node -> roll.of(node).map(contact -> contact.beat().getMaps()).orElse(MapReport.getDefaultInstance()));
-        planner = new Planner(configuration, roll, views, maps, settings.name(), env.incarnation(), env.level(), random, now);
+        planner = new Planner(
+                configuration, roll, views, maps, settings.name(), env.incarnation(), env.level(), random, now);
         desk = new Desk(configuration, roll, planner, settings.name(), env::nanos);
     }
 
@@ -124,7 +130,8 @@ final class Planning {
         });
     }
 
-    private Outcome turn(List<Reconfiguration> changes, List<Desk.Call> asked, boolean plans, boolean delivers, Moment moment) {
+    private Outcome turn(
+            List<Reconfiguration> changes, List<Desk.Call> asked, boolean plans, boolean delivers, Moment moment) {
         desk.begin(moment.news, moment.nanos);
         if (!changes.isEmpty()) {
             changes.forEach(configuration::apply);

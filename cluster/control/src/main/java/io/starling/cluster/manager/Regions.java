@@ -1,7 +1,9 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.Cores;
 import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Spread;
@@ -23,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,7 +69,8 @@ final class Regions {
         placement.onLateness(lateness);
         twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
         placement.allowTwins(twins);
-        placement.allowReserve(Pace.suitsAReserve(configuration));
+        // A leader of the level before would call them up again, on cold code and shared cores.
+        placement.allowRelease(configuration.level() >= Level.SEVEN);
         round = placement.plan(
                 configuration.regions(),
                 configuration.lastRegion(),
@@ -135,6 +139,7 @@ final class Regions {
         boolean zoned = Spread.count(able, NodeRecord::getZone) > 1;
         Map<String, Long> keepers = configuration.membersAmong(configuration.keepers()).stream()
                 .collect(Collectors.groupingBy(NodeRecord::getZone, Collectors.counting()));
+        Function<NodeRecord, String> ownerOfCores = Cores.ownerAmong(able);
         List<Host> hosts = new ArrayList<>();
         for (NodeRecord node : able) {
             boolean slow = node.getDrain() == NodeRecord.Drain.NONE
@@ -146,6 +151,8 @@ final class Regions {
                     node.getHosts(),
                     node.getMachine(),
                     zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
+                    new Host.Cores(ownerOfCores.apply(node), node.getMachineCores()),
+                    node.getEager(),
                     !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left * leftByCopies(node, keepers),
                     roomBytes,
                     roll.of(node).map(contact -> contact.memory().marginBytes()).orElse(0L),

@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
     private final Configuration configuration = new Configuration();
@@ -78,14 +76,6 @@ class PaceTest {
         join(200, node -> "127.0.0.1:" + (7000 + node));
 
         assertThat(roundMillis()).isEqualTo(80);
-    }
-
-    @ParameterizedTest(name = "{0} machines")
-    @CsvSource({"200, true", "125, true", "34, false", "4, true"})
-    void aThousandHostsThatShareCoresHaveAReserveOnlyIfTheyMust(int machines, boolean reserve) {
-        join(1000, node -> "machine-" + node % machines + ":" + (7000 + node));
-
-        assertThat(Pace.suitsAReserve(configuration)).isEqualTo(reserve);
     }
 
     @Test

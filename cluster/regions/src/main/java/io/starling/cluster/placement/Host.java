@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A member that can own regions. The regions of one that is not listed count as lost.
  *
  * @param threads how many may work on its regions at once
+ * @param cores those that it may share with other hosts
+ * @param eager whether it works even if it is not worth its rounds
  * @param capacity the work of each of them beside that of other threads, usually 1. At 0 it is emptied as in a full drain.
  * @param roomBytes how much it should hold in regions. Above that, it gives some to nodes with room.
  * @param marginBytes how much more it can hold before it is full, or 0 if that is not known
@@ -20,9 +22,14 @@ public record Host(
         int threads,
         String machine,
         String zone,
+        Cores cores,
+        boolean eager,
         double capacity,
         long roomBytes,
         long marginBytes,
         NodeRecord.Drain drain,
         boolean silent,
-        @Nullable HostReport report) {}
+        @Nullable HostReport report) {
+    /** Hosts share the cores whose owner has the same name. */
+    public record Cores(String owner, int count) {}
+}

@@ -93,9 +93,9 @@ public final class Placement {
         lateness = now;
     }
 
-    /** Without one, all hosts work however small the load is. It holds from the next round on. */
-    public void allowReserve(boolean allowed) {
-        reserve.allow(allowed);
+    /** Whether hosts that work may be put back in reserve. It holds from the next round on. */
+    public void allowRelease(boolean allowed) {
+        reserve.allowRelease(allowed);
     }
 
     /** Whether the hosts have the memory for a second region of each box. It holds from the next round on. */

@@ -2,9 +2,12 @@ package io.starling.cluster.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Decides how many hosts the load is worth, and keeps the others in reserve. A host with any region pays for every round,
@@ -12,8 +15,13 @@ import java.util.function.ToIntFunction;
  *
  * <p>The map is drawn for the hosts that are not in reserve. Their number changes by a factor of two or more, so a load
  * that grows or wavers has it drawn seldom. A host in reserve gets a copy only if no other is fit for it.
+ *
+ * <p>Hosts that share a machine work only as far as it has cores. More would add rounds and cold code, and no capacity.
  */
 final class Reserve {
+    /** So many hosts may work however few cores they have, so that the loss of one is shared out. */
+    private static final int LEAST_HOSTS = 8;
+
     /** So many threads work however small the load is, since it may come all at once. */
     static final double LEAST_THREADS = 32;
 
@@ -32,16 +40,22 @@ final class Reserve {
     /** A fleet that an outage has let expire comes back all at once. */
     private static final double SURPLUS_SECONDS = 300;
 
+    /** As in the default of {@code --hosts}, so several nodes on a machine work with as many threads as one would. */
+    private static final int CORES_PER_THREAD = 2;
+
+    /** Sums of the same threads differ with their order. */
+    private static final double ROUNDING = 1e-6;
+
     private final Draft draft;
-    private double leastThreads = LEAST_THREADS;
+    private boolean releases = true;
     private double surplusSeconds;
 
     Reserve(Draft draft) {
         this.draft = draft;
     }
 
-    void allow(boolean allowed) {
-        leastThreads = allowed ? LEAST_THREADS : Double.POSITIVE_INFINITY;
+    void allowRelease(boolean allowed) {
+        releases = allowed;
     }
 
     void review(double seconds) {
@@ -52,19 +66,44 @@ final class Reserve {
             objects += cost.objects + Costs.OBJECTS_PER_QUERY * cost.queries;
             known &= cost.known;
         }
+        draft.workers.forEach(worker -> worker.inReserve &= !worker.host.eager());
+        shareCores();
+        double most = threadsOf(worker -> worker.hasCores);
         double cores = draft.workers.stream().mapToDouble(Worker::usedCores).sum();
-        double needed = Math.max(objects / OBJECTS_PER_THREAD, cores / CPU_PER_THREAD);
+        double needed = Math.min(most, Math.max(objects / OBJECTS_PER_THREAD, cores / CPU_PER_THREAD));
         // After a restart, only the number of boxes tells what the load was.
-        double least = Math.max(leastThreads, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES);
-        double wanted = Math.max(least, 2 * needed);
+        double least = Math.min(most, Math.max(LEAST_THREADS, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES));
+        double wanted = Math.min(most, Math.max(least, 2 * needed));
         double working = threadsOf(Worker::works);
-        surplusSeconds = known && working > 2 * wanted ? surplusSeconds + seconds : 0;
-        if (working < Math.max(least, needed)) {
+        surplusSeconds = releases && known && working > 2 * wanted ? surplusSeconds + seconds : 0;
+        if (working < Math.max(least, needed) - ROUNDING) {
             double called = needed > least ? GROWTH * needed : wanted;
-            resize(working, threadsOf(Worker::stays) < 2 * called ? Double.POSITIVE_INFINITY : called);
+            resize(working, most < 2 * called ? most : called);
         } else if (surplusSeconds > SURPLUS_SECONDS) {
+            surplusSeconds = 0;
             resize(working, wanted);
         }
+    }
+
+    /** Those that work already come first. */
+    private void shareCores() {
+        Map<String, Integer> threadsByOwner = new HashMap<>();
+        draft.workers.forEach(worker -> worker.hasCores = false);
+        List<Worker> without = new ArrayList<>();
+        List<Worker> able = Stream.concat(
+                        draft.workers.stream().filter(Worker::works),
+                        draft.workers.stream().filter(worker -> worker.inReserve && worker.takes()))
+                .toList();
+        for (Worker worker : able) {
+            Host host = worker.host;
+            int threads = threadsByOwner.merge(host.cores().owner(), host.threads(), Integer::sum);
+            worker.hasCores = threads <= Math.max(host.threads(), host.cores().count() / CORES_PER_THREAD);
+            if (!worker.hasCores) {
+                without.add(worker);
+            }
+        }
+        int lacking = Math.max(0, LEAST_HOSTS - (able.size() - without.size()));
+        without.stream().limit(lacking).forEach(worker -> worker.hasCores = true);
     }
 
     private double threadsOf(Predicate<Worker> which) {
@@ -82,7 +121,7 @@ final class Reserve {
         double chosen = grows ? working : 0;
         for (Worker worker : bestFirst()) {
             if (worker.inReserve == grows) {
-                worker.inReserve = chosen >= wanted;
+                worker.inReserve = chosen >= wanted - ROUNDING && !worker.host.eager();
                 chosen += worker.firstThreads();
             }
         }
@@ -97,6 +136,7 @@ final class Reserve {
                 .thenComparingDouble(worker -> -worker.capacity()));
         takeTurns(workers, worker -> worker.machine, Integer.MAX_VALUE);
         takeTurns(workers, worker -> worker.zone, ZONES_AT_ONCE);
+        workers.sort(Comparator.comparing(worker -> !worker.hasCores));
         return workers;
     }
 

@@ -34,6 +34,9 @@ final class Worker {
     /** Whether the load is too small to be worth its rounds. */
     boolean inReserve = true;
 
+    /** Whether the hosts that come before it leave it enough of their cores. */
+    boolean hasCores;
+
     final Evidence heavy = new Evidence();
     final Evidence light = new Evidence();
     final Budget.Account account;

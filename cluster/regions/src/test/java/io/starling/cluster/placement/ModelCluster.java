@@ -29,6 +29,9 @@ import java.util.function.Predicate;
 final class ModelCluster {
     static final double ROUND_SECONDS = 0.25;
 
+    int machineCores = Integer.MAX_VALUE;
+    boolean eager;
+
     /** One node, with one incarnation. */
     static final class Member {
         final Peer process;
@@ -228,6 +231,8 @@ final class ModelCluster {
                     threads,
                     m.machine,
                     m.zone,
+                    new Host.Cores(m.machine, machineCores),
+                    eager,
                     m.capacity,
                     m.budgetBytes,
                     m.marginBytes,

@@ -157,13 +157,49 @@ class PlacementTest {
     }
 
     @Test
-    void withoutAReserveASmallFleetGetsAllHostsForGood() {
+    void eagerHostsAllWorkForGoodHoweverSmallTheFleet() {
         var cluster = new ModelCluster(SEED, 100, 1, 5, 3);
-        cluster.placement.allowReserve(false);
+        cluster.eager = true;
+        cluster.machineCores = 1;
         cluster.traffic.city(0, 8e4, 6e3);
         cluster.await(15, () -> loadedMembers(cluster).size() == 100);
         cluster.run(330);
         assertThat(loadedMembers(cluster)).hasSize(100);
+    }
+
+    @Test
+    void ofHostsThatShareACoreOneWorksAndAnotherTakesItsPlace() {
+        var cluster = new ModelCluster(SEED, 250, 1, 5, 3);
+        cluster.machineCores = 1;
+        cluster.traffic.city(0, 2e6, 1e5);
+        cluster.run(20);
+        assertThat(loadedMembers(cluster))
+                .extracting(member -> member.machine)
+                .hasSize(50)
+                .doesNotHaveDuplicates();
+
+        cluster.lose(loadedMembers(cluster).subList(0, 3)::contains);
+        cluster.run(30);
+
+        assertThat(loadedMembers(cluster))
+                .extracting(member -> member.machine)
+                .hasSize(50)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void hostsWithoutCoresGoBackInReserveOnceThatIsAllowed() {
+        var cluster = new ModelCluster(SEED, 200, 1, 5, 3);
+        cluster.placement.allowRelease(false);
+        cluster.traffic.city(0, 2e6, 1e5);
+        cluster.await(15, () -> loadedMembers(cluster).size() == 200);
+        cluster.machineCores = 1;
+        cluster.run(330);
+        assertThat(loadedMembers(cluster)).hasSize(200);
+
+        cluster.placement.allowRelease(true);
+
+        cluster.await(400, () -> loadedMembers(cluster).size() == 40);
     }
 
     @Test

@@ -132,7 +132,8 @@ final class TestCluster {
                 hosts,
                 roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)),
                 clusterId,
-                Retention.DEFAULT);
+                Retention.DEFAULT,
+                false);
         nodes.put(
                 name(node),
                 operator.start(settings, world.node(name(node)), level.get(), () -> start(node, hosts, machine)));

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * The bench's {@code rush} load through four Java clients, with each object and query standing for many. All queries
+ * The bench's {@code rush} load through four Java clients for each time that it is multiplied, with each object and query standing for many. All queries
  * are for the two nearest objects, so that in a thinner fleet they still reach only a few hundred metres.
  */
 final class City {
@@ -37,6 +37,7 @@ final class City {
     private final World world;
     private final SplittableRandom random;
     private final int standsFor;
+    private final int density;
     private final Waits waits;
     private final List<StarlingClient> clients = new ArrayList<>();
     private final List<Place> hotspots = new ArrayList<>();
@@ -46,18 +47,19 @@ final class City {
     private final WriteBuffer buffer = new WriteBuffer();
     private long ticks;
 
-    City(Cluster cluster, int standsFor, Waits waits) {
+    City(Cluster cluster, int standsFor, int density, Waits waits) {
         this.world = cluster.world;
         this.random = world.random().split();
         this.standsFor = standsFor;
+        this.density = density;
         this.waits = waits;
         for (int i = 0; i < HOTSPOTS; i++) {
             hotspots.add(anywhere());
         }
-        for (int i = 0; i < OBJECTS / standsFor; i++) {
+        for (int i = 0; i < density * OBJECTS / standsFor; i++) {
             homes.add(place());
         }
-        for (int i = 0; i < CLIENTS; i++) {
+        for (int i = 0; i < density * CLIENTS; i++) {
             clients.add(cluster.connect(ClientOptions::servers));
         }
         tick();
@@ -74,11 +76,11 @@ final class City {
                 waits.onStale(query, stale);
             }
         };
-        for (long count = Math.round(share * QUERIES / standsFor); count > 0; count--) {
+        for (long count = Math.round(share * density * QUERIES / standsFor); count > 0; count--) {
             int number = queries.size();
             riders.add(place());
-            queries.add(
-                    clients.get(number % CLIENTS).watch("rider-" + number, nearest(riders.get(number), 2), listener));
+            queries.add(clients.get(number % clients.size())
+                    .watch("rider-" + number, nearest(riders.get(number), 2), listener));
         }
     }
 
@@ -89,22 +91,22 @@ final class City {
     private void tick() {
         world.after(TICK_NANOS, this::tick);
         ticks++;
-        for (int client = 0; client < CLIENTS; client++) {
+        for (int client = 0; client < clients.size(); client++) {
             report(client);
         }
-        for (long count = due(MOVES_PER_SECOND); count > 0 && !queries.isEmpty(); count--) {
+        for (long count = due(density * MOVES_PER_SECOND); count > 0 && !queries.isEmpty(); count--) {
             int number = random.nextInt(queries.size());
             queries.get(number).replace(nearest(near(riders.get(number), 20), 2));
         }
-        for (long count = due(ONE_SHOTS_PER_SECOND); count > 0 && !queries.isEmpty(); count--) {
-            var unused = clients.get(random.nextInt(CLIENTS)).query(nearest(place(), 4));
+        for (long count = due(density * ONE_SHOTS_PER_SECOND); count > 0 && !queries.isEmpty(); count--) {
+            var unused = clients.get(random.nextInt(clients.size())).query(nearest(place(), 4));
         }
     }
 
     private void report(int client) {
         buffer.clear();
-        int stride = TICKS_PER_REPORT * CLIENTS;
-        for (int i = (int) (ticks % TICKS_PER_REPORT) * CLIENTS + client; i < homes.size(); i += stride) {
+        int stride = TICKS_PER_REPORT * clients.size();
+        for (int i = (int) (ticks % TICKS_PER_REPORT) * clients.size() + client; i < homes.size(); i += stride) {
             Place place = near(homes.get(i), 20);
             buffer.update("vehicle-of-the-fleet-" + (1_000_000 + i), ticks, place.lon, place.lat)
                     .speed(8)

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,9 @@ final class Cluster {
 
     private boolean hasZones;
 
+    /** Whether the machine has two cores for each thread of a node's regions. */
+    private IntPredicate hasCores = this::isUnshared;
+
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
 
     Cluster(World world, int size) {
@@ -190,6 +194,7 @@ final class Cluster {
         large = layout.nodes() > MOST_WHEN_SMALL;
         sharesMachines = layout.nodes() > layout.machines();
         seeds.addAll(List.of("n0", "n1", "n2"));
+        hasCores = machine -> machine < layout.largeMachines();
         List<Machine> machines = IntStream.range(0, layout.machines())
                 .mapToObj(machine -> new Machine(
                         world, layout.coresOf(machine), layout.speedOf(machine) * random.nextDouble(0.7, 1.4)))
@@ -214,14 +219,18 @@ final class Cluster {
         String name = "n" + settings.size();
         settings.put(
                 name, new NodeSettings(name, seeds, gateway ? name + PORT : "", "m" + machine, zone, hosts, roles));
-        world.node(name).cores(sharesMachines ? hosts : 2 * hosts);
-        world.node(name).machineCores(sharesMachines || hosts == 1 ? 1 : 2 * hosts);
+        world.node(name).cores(hasCores.test(machine) || !sharesMachines ? 2 * hosts : hosts);
+        world.node(name).machineCores(hosts == 1 || !hasCores.test(machine) ? 1 : 2 * hosts);
         world.node(name).jumpClock(random.nextLong(-2_000_000, 2_000_000));
         if (seeds.equals(List.of(name))) {
             Survivors.mark(world.node(name).disk(Address.AGENT)); // No other cluster of one may grow.
         }
         start(name);
         return name;
+    }
+
+    private boolean isUnshared(int machine) {
+        return !sharesMachines;
     }
 
     /** They hold from the node's next start. */

@@ -3,6 +3,8 @@ package io.starling.cluster.simulation;
 import static io.starling.cluster.sim.World.millis;
 import static java.util.stream.Collectors.joining;
 
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.sim.SimNode;
@@ -51,8 +53,17 @@ final class Drill {
     private final MessageCounts counts = new MessageCounts();
     private long spanStartNanos;
 
-    /** Returns once the cluster carries the load, or has had its time to get there. */
     Drill(long seed, Layout layout, int standsFor) {
+        this(seed, layout, standsFor, 1, usualWarmUpSeconds(layout));
+    }
+
+    /**
+     * Returns once the cluster carries the load, or has had its time to get there.
+     *
+     * @param density how many times the full load it carries
+     * @param warmUpSeconds the queries start over this time, and run for as long again
+     */
+    Drill(long seed, Layout layout, int standsFor, int density, int warmUpSeconds) {
         world = new World(seed);
         world.network().delay(millis(1) / 4, millis(3) / 2);
         world.network().tap((from, to, message) -> {
@@ -67,8 +78,7 @@ final class Drill {
         faults = new Faults(cluster, event -> {});
         waits = new Waits(world);
         settle();
-        city = new City(cluster, standsFor, waits);
-        int warmUpSeconds = 1 + (int) Math.sqrt(layout.nodes());
+        city = new City(cluster, standsFor, density, waits);
         for (int second = 0; second < 2 * warmUpSeconds; second++) {
             world.runFor(SECOND);
             city.addQueries(second < warmUpSeconds ? 1.0 / warmUpSeconds : 0);
@@ -76,6 +86,31 @@ final class Drill {
         settle();
         world.nodes().forEach(node -> node.age(AGE));
         cluster.prices.chargeForYouth();
+    }
+
+    static int usualWarmUpSeconds(Layout layout) {
+        return 1 + (int) Math.sqrt(layout.nodes());
+    }
+
+    /** How many nodes have each role, and how long a round takes. */
+    String roles() {
+        awaitStatus();
+        ClusterStatus status = cluster.status();
+        return "%d gateways, %d ledger nodes, %d regions on %d nodes, rounds of %d ms"
+                .formatted(
+                        status.getNodesList().stream()
+                                .filter(node -> !node.getApi().isEmpty() && !node.getStandby())
+                                .count(),
+                        status.getShardsList().stream()
+                                .flatMap(shard -> shard.getReplicasList().stream())
+                                .distinct()
+                                .count(),
+                        status.getRegionsCount(),
+                        status.getRegionsList().stream()
+                                .map(RegionStatus::getOwner)
+                                .distinct()
+                                .count(),
+                        Math.round(status.getPaceMicros() / 1e3));
     }
 
     /** From now on each period is a span, which comes with its messages and its busiest actors. */

@@ -46,8 +46,20 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--region-nodes", description = "Lets only so many nodes have regions.")
     int regionNodes = Integer.MAX_VALUE;
 
-    @Option(names = "--cores", description = "Of each of the first 27 machines.")
+    @Option(names = "--cores", description = "Of each large machine.")
     int cores = Layout.USUAL_LARGE_CORES;
+
+    @Option(names = "--large", description = "How many of the machines are large.")
+    int large = Layout.USUAL_LARGE_MACHINES;
+
+    @Option(names = "--density", description = "Multiplies the load. Raise --stands-for with it.")
+    int density = 1;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "Over which the queries start. At 0 it grows with the nodes.")
+    int warmUpSeconds;
 
     @Option(
             names = "--trace",
@@ -95,7 +107,9 @@ final class DrillCommand implements Callable<Integer> {
                 "a second",
                 "a second",
                 "at");
-        var drill = new Drill(seed, new Layout(nodes, regionNodes, cores), standsFor);
+        var layout = new Layout(nodes, regionNodes, cores, large);
+        var drill = new Drill(
+                seed, layout, standsFor, density, warmUpSeconds > 0 ? warmUpSeconds : Drill.usualWarmUpSeconds(layout));
         Consumer<Drill.Span> printer =
                 traceMillis > 0 ? span -> System.out.println("That was: " + span.what()) : DrillCommand::print;
         if (traceMillis > 0) {
@@ -105,6 +119,7 @@ final class DrillCommand implements Callable<Integer> {
             });
         }
         printer.accept(drill.calm(seconds));
+        System.out.println("  " + drill.roles());
         parsed.forEach(mishap -> drill.suffer(mishap, seconds).forEach(printer));
         return 0;
     }

@@ -6,14 +6,14 @@ import java.util.Set;
 
 /**
  * The machines of a {@link Drill}, like those of the measurements in {@code docs/sizing.md}. They are in three zones.
- * The first 27 are large, and have one node. The others have two cores, and share the rest of the nodes.
+ * The first are large, and have one node. The others have two cores, and share the rest of the nodes.
  *
  * @param regionNodes unless it is all of them, roles are pinned: 15 nodes do the rest, so many have regions, and the others idle
  */
-record Layout(int nodes, int regionNodes, int largeCores) {
+record Layout(int nodes, int regionNodes, int largeCores, int largeMachines) {
     static final int USUAL_LARGE_CORES = 4;
+    static final int USUAL_LARGE_MACHINES = 27;
 
-    private static final int LARGE_MACHINES = 27;
     private static final int MOST_MACHINES = 200;
     private static final int GATEWAYS = 6;
     private static final int LEDGER_NODES = 6;
@@ -23,21 +23,25 @@ record Layout(int nodes, int regionNodes, int largeCores) {
         this(nodes, nodes, USUAL_LARGE_CORES);
     }
 
+    Layout(int nodes, int regionNodes, int largeCores) {
+        this(nodes, regionNodes, largeCores, USUAL_LARGE_MACHINES);
+    }
+
     int machines() {
         return Math.min(nodes, MOST_MACHINES);
     }
 
     int machineOf(int node) {
-        return node < MOST_MACHINES ? node : LARGE_MACHINES + (node - MOST_MACHINES) % (MOST_MACHINES - LARGE_MACHINES);
+        return node < MOST_MACHINES ? node : largeMachines + (node - MOST_MACHINES) % (MOST_MACHINES - largeMachines);
     }
 
     int coresOf(int machine) {
-        return machine < LARGE_MACHINES ? largeCores : 2;
+        return machine < largeMachines ? largeCores : 2;
     }
 
     /** Nodes that share a small machine run without the optimizing compiler. */
     double speedOf(int machine) {
-        return nodes > MOST_MACHINES && machine >= LARGE_MACHINES ? 0.45 : 1;
+        return nodes > MOST_MACHINES && machine >= largeMachines ? 0.45 : 1;
     }
 
     boolean hasApi(int node) {

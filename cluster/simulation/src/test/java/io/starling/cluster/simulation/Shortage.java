@@ -48,7 +48,7 @@ final class Shortage {
         cluster = new Cluster(world, 5, 1);
         waits = new Waits(world);
         world.runFor(millis(10_000));
-        city = new City(cluster, oneIn, waits);
+        city = new City(cluster, oneIn, 1, waits);
         run(3);
         city.addQueries(1);
         run(6);

@@ -65,7 +65,7 @@ class FullDiskOfSpacesTest {
     private void start(long eventBytes) {
         var retention = new Retention(Retention.DEFAULT.micros(), eventBytes);
         var settings = new NodeSettings(
-                "a", List.of("a"), "a:7000", "a", "", 1, EnumSet.allOf(NodeSettings.Role.class), 0, retention);
+                "a", List.of("a"), "a:7000", "a", "", 1, EnumSet.allOf(NodeSettings.Role.class), 0, retention, false);
         ports = operator.start(settings, node, Level.unstored(), () -> {})
                 .ports()
                 .orElseThrow();

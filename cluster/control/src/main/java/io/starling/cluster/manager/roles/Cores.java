@@ -19,9 +19,15 @@ public final class Cores {
                 .count();
     }
 
-    /** The nodes of a local cluster each pose as a machine, but their address gives them away. */
     public static int of(Collection<NodeRecord> nodes) {
-        return Math.min(by(NodeRecord::getMachine, nodes), by(Cores::addressOf, nodes));
+        return by(ownerAmong(nodes), nodes);
+    }
+
+    /** Names whose cores each node uses. The nodes of a local cluster each pose as a machine, but their address gives them away. */
+    public static Function<NodeRecord, String> ownerAmong(Collection<NodeRecord> nodes) {
+        return by(Cores::addressOf, nodes) < by(NodeRecord::getMachine, nodes)
+                ? Cores::addressOf
+                : NodeRecord::getMachine;
     }
 
     private static int by(Function<NodeRecord, String> place, Collection<NodeRecord> nodes) {
