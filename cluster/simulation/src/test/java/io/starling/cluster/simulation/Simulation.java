@@ -430,6 +430,7 @@ final class Simulation {
         note("late writes");
         long nanos = millis(random.nextInt(1_500, 3_000));
         writers.obstructsUntilNanos = world.nanos() + nanos;
+        tenants.forEach(tenant -> tenant.writers.obstructsUntilNanos = writers.obstructsUntilNanos);
         world.runFor(nanos);
         if (random.nextInt(3) == 0) {
             bout();
