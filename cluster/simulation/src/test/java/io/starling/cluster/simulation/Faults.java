@@ -177,7 +177,7 @@ final class Faults {
     /** Region hosts fall behind and call themselves saturated, so that cuts slow down and gateways shed writes. */
     void swampHosts() {
         for (SimNode node : world.nodes()) {
-            node.busy(slot -> slot == Address.FIRST_HOST ? 1 : SimNode.USUAL_BUSY);
+            node.busy(slot -> new Address(node.name(), slot).isHost() ? 1 : SimNode.USUAL_BUSY);
             node.stall(Address.FIRST_HOST + random.nextInt(2), millis(random.nextInt(200, 700)));
         }
     }
