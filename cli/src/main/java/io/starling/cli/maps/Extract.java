@@ -64,6 +64,7 @@ public final class Extract {
             return new GraphHopper().init(config).importOrLoad();
         } catch (RuntimeException failure) {
             Throwable cause = Throwables.getRootCause(failure);
+            Throwables.throwIfInstanceOf(cause, OutOfMemoryError.class);
             String words = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
             throw words.contains("must not be empty")
                     ? noRoads(profile)

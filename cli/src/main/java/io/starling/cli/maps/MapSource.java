@@ -33,6 +33,10 @@ public final class MapSource {
             return RoadMap.beginsLikeOne(start)
                     ? built(file, profile)
                     : Extract.toMap(file, profile.orElse(Profile.CAR));
+        } catch (OutOfMemoryError full) {
+            throw BadInput.of(
+                    "cannot use %s: it is too large for a heap of %d MiB; cut a smaller extract, or give more with STARLING_JAVA_OPTS=-Xmx",
+                    file, Runtime.getRuntime().maxMemory() >> 20);
         } catch (BadInput bad) {
             throw BadInput.of("cannot use %s: %s", file, bad.getMessage());
         }

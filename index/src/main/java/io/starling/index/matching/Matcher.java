@@ -59,7 +59,7 @@ public final class Matcher {
         ahead = new Visits(cells);
     }
 
-    /** @param headings whether some query must hear of an object that only turns, or changes its speed */
+    /** Takes whether some query must hear of an object that only turns, or changes its speed */
     public void matchChanges(boolean headings) {
         heedsHeadings = headings;
         tracks.forget();
