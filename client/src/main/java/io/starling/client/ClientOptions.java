@@ -103,6 +103,15 @@ public final class ClientOptions {
         return this;
     }
 
+    /** What operators see as the caller of this client's queries, and others as the sender of its late writes. */
+    public ClientOptions name(String name) {
+        require(
+                name.matches("[ -~]{1,64}") && name.equals(name.strip()),
+                "A client's name has 1 to 64 printable ASCII characters, and no blank at either end, not '" + name + "'");
+        settings.name = name;
+        return this;
+    }
+
     /** Works in this space. A token that names its space needs no such choice, and only an admin's allows another. */
     public ClientOptions space(String name) {
         require(name.matches("[!-~]+"), "A space's name is printable ASCII without blanks, not '" + name + "'");

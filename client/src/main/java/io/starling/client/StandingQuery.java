@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import java.util.Optional;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Query;
 
 /** A query whose result the client keeps current, through reconnects, until it is closed. Any thread may use it. */
@@ -34,6 +36,9 @@ public abstract class StandingQuery implements AutoCloseable {
 
     /** Whether the result may be over 500 ms behind the writes. It is exact for its snapshot all the same. */
     public abstract boolean isStale();
+
+    /** Why it is stale, or nothing while it is fresh. If its stream's queries have several causes, this is the commonest. */
+    public abstract Optional<StaleCause> staleBecause();
 
     /** The stream whose {@link StreamProgress} speaks for this result, or -1 while none does. */
     public abstract int streamId();

@@ -2,6 +2,7 @@ package io.starling.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.StaleCause;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.starling.api.v1.Change;
@@ -29,6 +30,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StandingQueryTest extends TwoGateways implements WatchListener {
     private static final Query QUERY = Queries.nearest(13.4, 52.5, 3).build();
     private static final int NUMBER = 40;
+    private static final StaleCause LATE_WRITE =
+            StaleCause.newBuilder().setCause("write").setSender("depot").build();
 
     private final List<String> heard = new ArrayList<>();
 
@@ -43,6 +46,10 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     private final BitSet behind = new BitSet();
     private final List<Integer> except = new ArrayList<>();
+
+    /** While set, a write is late, which only local pongs pass. */
+    private boolean writeIsLate;
+
     private Runnable duringResult = () -> {};
     private long snapshot = 1000;
     private StarlingClient direct;
@@ -80,6 +87,63 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         assertThat(query.exactThrough()).isEqualTo(snapshot + 5);
         pass(50);
         assertThat(query.exactThrough()).isEqualTo(snapshot);
+    }
+
+    @Test
+    void aLateWriteMakesOnlyTheMarkedQueriesStaleAndMovesNone() {
+        writeIsLate = true;
+        pass(2000);
+        expect();
+        assertThat(query.staleBecause()).isEmpty();
+
+        except.add(NUMBER);
+        behind.set(NUMBER);
+        pass(2000);
+        expect("stale");
+        assertThat(query.staleBecause()).contains(LATE_WRITE);
+        assertThat(streamOf(spare).watches).isEmpty();
+    }
+
+    @Test
+    void aLocalPongSaysNothingOfAnotherStreamsQueries() {
+        writeIsLate = true;
+        deaf.add(home);
+        pass(600);
+        assertThat(query.isStale()).isTrue();
+    }
+
+    @Test
+    void aReplacedQueryStaysFreshForAsLongAsItsLastLocalPong() {
+        writeIsLate = true;
+        pass(1000);
+        query.replace(QUERY);
+        pass(50);
+        streamOf(home).send(WatchFrame.newBuilder().addReceipts(receipt(2)));
+        pass(300);
+        expect();
+        pass(200);
+        expect("stale");
+    }
+
+    @Test
+    void aWarningEndsTheLocalPongsOfAStreamThatHasMissedIt() {
+        writeIsLate = true;
+        pass(1000);
+        time.advance(100);
+        assertThat(query.isStale()).isFalse();
+
+        Subscriber warner = streamOf(spare);
+        warner.send(WatchFrame.newBuilder()
+                .setProgress(warner.progress(snapshot).clearPong().setStaleBefore(snapshot - 500)));
+        time.settle();
+
+        assertThat(query.isStale()).isTrue();
+    }
+
+    @Test
+    void aResultThatOnlyTheClockMakesStaleIsLate() {
+        time.advance(600);
+        assertThat(query.staleBecause().map(StaleCause::getCause)).contains("late");
     }
 
     @Test
@@ -654,10 +718,13 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                         stream.pong = Math.max(stream.pong, deaf.contains(gateway) ? 0 : stream.ping - lagRounds);
                         stream.reached = Math.max(stream.reached, snapshot - 10L * lagRounds);
                     }
-                    stream.send(WatchFrame.newBuilder()
-                            .setProgress(stream.progress(stream.reached)
-                                    .addAllExcept(except)
-                                    .setBehind(ByteString.copyFrom(behind.toByteArray()))));
+                    Progress.Builder progress = stream.progress(stream.reached)
+                            .addAllExcept(except)
+                            .setBehind(ByteString.copyFrom(behind.toByteArray()));
+                    if (writeIsLate) {
+                        progress.setLocalPong(stream.pong).clearPong().setStaleBecause(LATE_WRITE);
+                    }
+                    stream.send(WatchFrame.newBuilder().setProgress(progress));
                 }
             }
             time.settle();

@@ -65,7 +65,7 @@ public final class Load implements AutoCloseable {
         this.plan = city.plan();
         this.part = part;
         this.evidence = evidence;
-        client = StarlingClient.connect(options.executor(Runnable::run)
+        client = StarlingClient.connect(options.name("bench").executor(Runnable::run)
                 .maxPendingBytes(Outcomes.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .watchThreads(1 + city.seats().count() / part.count() / QUERIES_PER_THREAD)
                 .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress, System.nanoTime()))));

@@ -39,6 +39,7 @@ public abstract class Loop {
     public volatile String clusterId = "";
 
     private final @Nullable String token;
+    private final String name;
     private final String space;
     private final long spaceMade;
     private final boolean live;
@@ -48,6 +49,7 @@ public abstract class Loop {
 
     protected Loop(Settings settings) {
         this.token = settings.token;
+        this.name = settings.name;
         this.space = settings.space;
         spaceMade = settings.spaceMade;
         this.live = settings.live;
@@ -130,6 +132,9 @@ public abstract class Loop {
         }
         if (!clusterId.isEmpty()) {
             headers.put(CallHeaders.CLUSTER, clusterId);
+        }
+        if (!name.isEmpty()) {
+            headers.put(CallHeaders.CLIENT, name);
         }
         if (!space.isEmpty()) {
             headers.put(CallHeaders.SPACE, space);

@@ -1,5 +1,6 @@
 package io.starling.client.internal.transport;
 
+import io.starling.api.v1.StaleCause;
 import io.starling.client.StreamProgress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ public final class Settings {
     public @Nullable Path trustedCertificates;
 
     public @Nullable String token;
+    public String name = "";
     public String space = "";
     public long spaceMade;
 
@@ -42,4 +44,9 @@ public final class Settings {
 
     /** Whether this process has had a client, and so has loaded the code for connections. */
     public AtomicBoolean anyStarted = ANY_STARTED;
+
+    /** Why a result is stale that lacks this client's own late writes. */
+    public StaleCause ownCause() {
+        return StaleCause.newBuilder().setCause("write").setSender(name).build();
+    }
 }

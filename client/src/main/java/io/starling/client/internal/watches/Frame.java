@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import io.starling.api.v1.StaleCause;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.ChangeList;
 import io.starling.api.Fields;
@@ -25,6 +26,9 @@ public final class Frame {
     @Nullable
     Progress progress;
 
+    @Nullable
+    StaleCause staleBecause;
+
     // The present group of results.
     final ChangeList changes = new ChangeList();
     final int[] numbers = new int[GROUP];
@@ -41,6 +45,7 @@ public final class Frame {
         snapshot = 0;
         stale = false;
         progress = null;
+        staleBecause = null;
         results.open(bytes, 0, 0);
         for (fields.open(bytes, 0, length); fields.next(); ) {
             int start = fields.start();
@@ -52,6 +57,8 @@ public final class Frame {
                     progress = Progress.parser().parseFrom(bytes, start, fields.end() - start);
                 case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = fields.value();
                 case WatchFrame.STALE_FIELD_NUMBER -> stale = fields.value() != 0;
+                case WatchFrame.STALE_BECAUSE_FIELD_NUMBER ->
+                    staleBecause = StaleCause.parser().parseFrom(bytes, start, fields.end() - start);
                 default -> {}
             }
         }

@@ -1,23 +1,41 @@
 package io.starling.client.internal.watches;
 
 import io.starling.client.internal.transport.Loop;
-import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /**
- * Which snapshots are fresh, on this process's clock alone. A pong says that its snapshot covers all writes before a
- * ping. That is true of the whole cluster, so it holds for the queries of every stream, and for those that have none.
+ * Which snapshots are fresh, on this process's clock alone. An ordinary pong is true of the whole cluster, so it holds for the
+ * queries of every stream, and for those that have none. A local one has passed late writes, and holds only for the queries of its
+ * own stream that are not marked.
  */
 final class Freshness {
     /** The promised 500 ms less one tick, so that listeners too have heard by then. */
     static final long NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
 
-    // Pairs of a snapshot and the time until which it is fresh. Both rise, since any other pair would say nothing new.
-    private long[] snapshots = new long[64];
-    private long[] untilNanos = new long[64];
-    private int size;
+    /**
+     * The oldest snapshots that are fresh at one moment. Each is the highest number if none is.
+     *
+     * @param own lacks none of this client's own late writes
+     * @param least is needed whatever any pong has said
+     * @param usual will do for any query that is not marked
+     * @param warnedNanos when the cluster last took back what pongs had said
+     */
+    record Floors(long nowNanos, long own, long least, long usual, long warnedNanos) {
+        /** For the queries of a stream with these local pongs. */
+        long with(Pongs local) {
+            return Math.min(usual, Math.max(least, local.floor(nowNanos)));
+        }
+
+        /** For a query that has left its stream, whose local pongs kept it fresh until then. */
+        long withGrace(long untilNanos) {
+            return nowNanos < untilNanos && warnedNanos < untilNanos - NANOS ? least : usual;
+        }
+    }
+
+    final Pongs pongs = new Pongs();
 
     private long staleBefore;
+    private long warnedNanos = Pings.NEVER;
     private final LongSupplier ownFloor;
 
     /** @param ownFloor the oldest snapshot that lacks none of this client's own late writes */
@@ -25,48 +43,22 @@ final class Freshness {
         this.ownFloor = ownFloor;
     }
 
-    /** A pong may have passed a write while nobody heard its gateway. Any stream can bring the word that it has failed. */
-    void onStaleBefore(long snapshot) {
-        staleBefore = Math.max(staleBefore, snapshot);
+    /**
+     * A pong may have passed a write while nobody heard its gateway. Any stream can bring the word that it has failed.
+     * Returns whether that is news.
+     */
+    boolean onStaleBefore(long snapshot, long nowNanos) {
+        boolean isNews = snapshot > staleBefore;
+        if (isNews) {
+            staleBefore = snapshot;
+            warnedNanos = nowNanos;
+        }
+        return isNews;
     }
 
-    void onPong(long snapshot, long pingedNanos) {
-        long until = pingedNanos + NANOS;
-        if (floorByPongs(until - 1) <= snapshot) {
-            return;
-        }
-        int kept = 0;
-        for (int at = 0; at < size; at++) {
-            if (untilNanos[at] > until || (untilNanos[at] > pingedNanos && snapshots[at] < snapshot)) {
-                snapshots[kept] = snapshots[at];
-                untilNanos[kept++] = untilNanos[at];
-            }
-        }
-        size = kept + 1;
-        if (size > snapshots.length) {
-            snapshots = Arrays.copyOf(snapshots, 2 * size);
-            untilNanos = Arrays.copyOf(untilNanos, 2 * size);
-        }
-        int at = kept;
-        for (; at > 0 && untilNanos[at - 1] > until; at--) {
-            snapshots[at] = snapshots[at - 1];
-            untilNanos[at] = untilNanos[at - 1];
-        }
-        snapshots[at] = snapshot;
-        untilNanos[at] = until;
-    }
-
-    /** The oldest snapshot that is fresh at this time, or the highest number if none is. */
-    long floor(long nowNanos) {
-        return Math.max(Math.max(staleBefore, ownFloor.getAsLong()), floorByPongs(nowNanos));
-    }
-
-    private long floorByPongs(long nowNanos) {
-        for (int at = 0; at < size; at++) {
-            if (untilNanos[at] > nowNanos) {
-                return snapshots[at];
-            }
-        }
-        return Long.MAX_VALUE;
+    Floors at(long nowNanos) {
+        long own = ownFloor.getAsLong();
+        long least = Math.max(staleBefore, own);
+        return new Floors(nowNanos, own, least, Math.max(least, pongs.floor(nowNanos)), warnedNanos);
     }
 }

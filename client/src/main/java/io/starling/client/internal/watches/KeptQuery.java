@@ -1,5 +1,9 @@
 package io.starling.client.internal.watches;
 
+import java.util.Objects;
+import java.util.Optional;
+import io.starling.api.v1.StaleCause;
+import io.starling.client.internal.watches.Freshness.Floors;
 import io.starling.api.Members;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
@@ -12,13 +16,18 @@ final class KeptQuery extends StandingQuery {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
+    private static final StaleCause LATE = StaleCause.newBuilder().setCause("late").build();
+
     /** The watcher, as its queries see it. Any thread may call. */
     interface Keeper {
         /** Held while results change, and by other threads while they read one. */
         Object resultLock();
 
-        /** The oldest snapshot that is fresh now. Ask under the result lock. */
-        long floor();
+        /** Ask under the result lock. */
+        Floors floors();
+
+        /** For a result that lacks this client's own late writes. */
+        StaleCause ownCause();
 
         boolean rejects(KeptQuery query, Query definition);
 
@@ -63,6 +72,9 @@ final class KeptQuery extends StandingQuery {
 
     /** While nothing feeds it: it is stale, whatever its snapshot. */
     boolean marked;
+
+    /** While nothing feeds it: until when its last stream's local pongs keep it fresh. */
+    long graceUntilNanos = Pings.NEVER;
 
     // Only for the watcher's thread, but that others may read the stream and the number of a query that is fed.
     boolean admitted;
@@ -149,7 +161,21 @@ final class KeptQuery extends StandingQuery {
     @Override
     public boolean isStale() {
         synchronized (watcher.resultLock()) {
-            return isStaleBelow(watcher.floor());
+            return isStaleAt(watcher.floors());
+        }
+    }
+
+    @Override
+    public Optional<StaleCause> staleBecause() {
+        synchronized (watcher.resultLock()) {
+            Floors floors = watcher.floors();
+            if (!isStaleAt(floors)) {
+                return Optional.empty();
+            }
+            Registration.Feed stream = registration.stream;
+            StaleCause given = stream == null ? null : stream.staleBecause();
+            boolean lacksOwn = shownVersion > 0 && through() < floors.own() && (given == null || !isMarked());
+            return Optional.of(lacksOwn ? watcher.ownCause() : Objects.requireNonNullElse(given, LATE));
         }
     }
 
@@ -170,9 +196,12 @@ final class KeptQuery extends StandingQuery {
         return shown.fed ? registration.stream().coverage().isMarked(registration.number) : marked;
     }
 
-    /** Takes the oldest snapshot that is fresh. */
-    boolean isStaleBelow(long floor) {
-        return isMarked() || through() < floor;
+    boolean isStaleAt(Floors floors) {
+        return isMarked()
+                || through()
+                        < (shown.fed
+                                ? floors.with(registration.stream().localPongs())
+                                : floors.withGrace(graceUntilNanos));
     }
 
     private static boolean isArea(Query query) {

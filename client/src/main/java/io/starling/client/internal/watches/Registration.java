@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import io.starling.api.v1.StaleCause;
 import io.starling.api.Members;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,12 @@ final class Registration {
         int id();
 
         Coverage coverage();
+
+        Pongs localPongs();
+
+        /** What its gateway last gave as the cause of staleness. */
+        @Nullable
+        StaleCause staleBecause();
 
         void onFed(int number);
 

@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import io.starling.client.internal.watches.Freshness.Floors;
 import io.starling.api.ChangeList;
 import io.starling.api.Members;
 import io.starling.client.internal.transport.Loop;
@@ -95,6 +96,7 @@ final class Results {
         if (query.shown.fed) {
             query.shown.exactAt = query.through();
             query.marked = query.isMarked();
+            query.graceUntilNanos = query.registration.stream().localPongs().untilNanos(query.shown.exactAt);
             query.shown.fed = false;
             query.registration.stream().onFrozen(query.registration.number);
             if (!query.listedAsFrozen) {
@@ -111,19 +113,19 @@ final class Results {
     }
 
     void tick() {
-        long floor = freshness.floor(loop.now());
-        if (floor > frozenFrom) {
+        Floors floors = freshness.at(loop.now());
+        if (floors.usual() > frozenFrom) {
             List<KeptQuery> queries = frozen;
             frozen = new ArrayList<>();
             frozenFrom = Long.MAX_VALUE;
-            prefetcher.forEach(queries, query -> reviewFrozen(query, floor));
+            prefetcher.forEach(queries, query -> reviewFrozen(query, floors));
         }
         tell();
     }
 
-    private void reviewFrozen(KeptQuery query, long floor) {
+    private void reviewFrozen(KeptQuery query, Floors floors) {
         query.listedAsFrozen =
-                !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
+                !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleAt(floors);
         if (query.listedAsFrozen) {
             frozen.add(query);
             watchClockFor(query);
@@ -166,8 +168,8 @@ final class Results {
         if (!toRecheck.isEmpty()) {
             List<KeptQuery> queries = toRecheck;
             toRecheck = new ArrayList<>();
-            long floor = freshness.floor(loop.now());
-            prefetcher.forEach(queries, query -> tellStaleness(query, floor));
+            Floors floors = freshness.at(loop.now());
+            prefetcher.forEach(queries, query -> tellStaleness(query, floors));
         }
     }
 
@@ -205,8 +207,8 @@ final class Results {
         untold.add(changes);
     }
 
-    private void tellStaleness(KeptQuery query, long floor) {
-        boolean stale = query.isStaleBelow(floor);
+    private void tellStaleness(KeptQuery query, Floors floors) {
+        boolean stale = query.isStaleAt(floors);
         boolean turned = stale != query.shown.toldStale || query.shown.sawFresh;
         query.shown.sawFresh = false;
         if (turned && query.shownVersion > 0 && !query.shown.closed) {

@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import io.starling.api.v1.StaleCause;
 import io.grpc.Status;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
@@ -35,6 +36,9 @@ final class WatchStream extends Link implements Registration.Feed {
     /** Enough for a share of a lost gateway's queries, and few enough that pings do not wait long behind them. */
     private static final int MAX_WITHOUT_RECEIPT = 16_384;
 
+    /** A gateway that has given no progress for this long may have missed a warning that the others have brought. */
+    private static final long UNWARNED_NANOS = 100 * Loop.MILLI;
+
     private static final int MOST_LIGHT_MEMBERS = 1_000;
 
     /** One watch, as it was sent. */
@@ -51,6 +55,9 @@ final class WatchStream extends Link implements Registration.Feed {
         void onNoRoom(WatchStream stream, KeptQuery query, String error);
 
         void onEnd(WatchStream stream, Status status);
+
+        /** Call under the result lock. */
+        void onStaleBefore(long snapshot);
 
         boolean isMonitored();
 
@@ -94,6 +101,11 @@ final class WatchStream extends Link implements Registration.Feed {
 
     private final BitSet toldStale = new BitSet();
 
+    // Changed under the result lock.
+    private final Pongs localPongs = new Pongs();
+    private @Nullable StaleCause staleBecause;
+
+    private long progressNanos;
     private long firstHeardNanos = Long.MAX_VALUE;
     private int feeding;
     private int unreportedResults;
@@ -179,6 +191,23 @@ final class WatchStream extends Link implements Registration.Feed {
     }
 
     @Override
+    public Pongs localPongs() {
+        return localPongs;
+    }
+
+    @Override
+    public @Nullable StaleCause staleBecause() {
+        return staleBecause;
+    }
+
+    /** Some stream has brought the word of a failed write. Call under the result lock. */
+    void onWarning(long now) {
+        if (now - progressNanos >= UNWARNED_NANOS) {
+            localPongs.clear();
+        }
+    }
+
+    @Override
     public void onFed(int number) {
         feeding++;
         fed.set(number);
@@ -247,13 +276,14 @@ final class WatchStream extends Link implements Registration.Feed {
         frame.open(message, length);
         synchronized (watcher.resultLock()) {
             frame.receipts.forEach(this::onReceipt);
+            staleBecause = frame.staleBecause == null ? staleBecause : frame.staleBecause;
             if (frame.progress != null) {
                 onPong(frame.progress);
             }
         }
         boolean mayBeFresh = !frame.stale
                 && !coverage.isAllMarked()
-                && Math.max(frame.snapshot, coverage.newest()) >= freshness.floor(loop.now());
+                && Math.max(frame.snapshot, coverage.newest()) >= floor();
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
             @Nullable ShownResult[] group = results.prefetcher.fetch(frame, byNumber);
@@ -346,17 +376,30 @@ final class WatchStream extends Link implements Registration.Feed {
     }
 
     private void onPong(Progress progress) {
-        freshness.onStaleBefore(progress.getStaleBefore());
-        long pingedNanos = pings.onPong(progress.getPong(), loop.now());
+        watcher.onStaleBefore(progress.getStaleBefore());
+        takePong(progress.getPong(), progress.getSnapshot(), freshness.pongs);
+    }
+
+    private void takePong(long pong, long snapshot, Pongs pongs) {
+        long pingedNanos = pings.onPong(pong, loop.now());
         if (pingedNanos != Pings.NEVER) {
-            freshness.onPong(progress.getSnapshot(), pingedNanos);
+            pongs.add(snapshot, pingedNanos);
         }
+    }
+
+    /** The oldest snapshot that is fresh now, for a query that it feeds and has not marked. */
+    private long floor() {
+        return freshness.at(loop.now()).with(localPongs);
     }
 
     private void onProgress(Progress progress) {
         boolean stale = progress.getStale() || frame.stale;
         outOfTouch = progress.getOutOfTouch();
         coverage.onProgress(progress, stale, byNumber.length);
+        // Only now, since it does not hold for the queries that this progress marks.
+        takePong(progress.getLocalPong(), progress.getSnapshot(), localPongs);
+        progressNanos = loop.now();
+        staleBecause = progress.hasStaleBecause() ? progress.getStaleBecause() : frame.staleBecause;
         if (!stale && progress.getSnapshot() > reached) {
             reached = progress.getSnapshot();
             reachedAwakeNanos = loop.awakeNanos();
@@ -365,7 +408,7 @@ final class WatchStream extends Link implements Registration.Feed {
 
     /** Finds the queries that may differ from what they were told, and returns whether there are any. */
     private boolean recheckTurned() {
-        BitSet turned = coverage.doubtful(freshness.floor(loop.now()));
+        BitSet turned = coverage.doubtful(floor());
         turned.and(fed);
         turned.xor(toldStale);
         turned.stream().forEach(number -> results.recheck(numbered(number)));
@@ -373,7 +416,7 @@ final class WatchStream extends Link implements Registration.Feed {
     }
 
     private boolean isStale() {
-        return coverage.isAllMarked() || reached < freshness.floor(loop.now());
+        return coverage.isAllMarked() || reached < floor();
     }
 
     private void report() {

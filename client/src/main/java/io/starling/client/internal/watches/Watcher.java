@@ -1,5 +1,7 @@
 package io.starling.client.internal.watches;
 
+import io.starling.api.v1.StaleCause;
+import io.starling.client.internal.watches.Freshness.Floors;
 import io.grpc.Status;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
@@ -52,6 +54,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     private final Directory directory;
     private final @Nullable Consumer<StreamProgress> progressListener;
     private final IntSupplier streamIds;
+    private final StaleCause ownCause;
 
     // Guarded by the inbox, which holds a query once at most.
     private final List<KeptQuery> inbox = new ArrayList<>();
@@ -78,6 +81,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         this.directory = directory;
         this.progressListener = settings.progressListener;
         this.streamIds = streamIds;
+        this.ownCause = settings.ownCause();
         this.results = new Results(loop, freshness, this::onServed);
         this.standings = new Standings(loop, streams, this::evacuate);
         this.placement = new Placement(loop, this, streams, standings);
@@ -108,8 +112,21 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     }
 
     @Override
-    public long floor() {
-        return freshness.floor(loop.now());
+    public Floors floors() {
+        return freshness.at(loop.now());
+    }
+
+    @Override
+    public StaleCause ownCause() {
+        return ownCause;
+    }
+
+    @Override
+    public void onStaleBefore(long snapshot) {
+        long now = loop.now();
+        if (freshness.onStaleBefore(snapshot, now)) {
+            streams.forEach(stream -> stream.onWarning(now));
+        }
     }
 
     /** Fails a query whose new definition must not be sent. */

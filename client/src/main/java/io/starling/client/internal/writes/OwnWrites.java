@@ -1,5 +1,6 @@
 package io.starling.client.internal.writes;
 
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.client.internal.transport.Loop;
@@ -13,13 +14,15 @@ public final class OwnWrites {
     private static final long LATE_NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
 
     private final Loop loop;
+    private final StaleCause cause;
     private volatile long oldestNanos = Batch.NEVER;
     private volatile long unsureUntilNanos = Long.MIN_VALUE;
 
     /** From each of these times on, results need that snapshot. Both rise. */
     private final ConcurrentNavigableMap<Long, Long> needed = new ConcurrentSkipListMap<>();
 
-    OwnWrites(Loop loop) {
+    OwnWrites(Loop loop, StaleCause cause) {
+        this.cause = cause;
         this.loop = loop;
     }
 
@@ -33,8 +36,8 @@ public final class OwnWrites {
     }
 
     public Answer judge(Answer answer) {
-        return answer.getSnapshot() < floor()
-                ? answer.toBuilder().setStale(true).build()
+        return answer.getSnapshot() < floor() && !answer.hasStaleBecause()
+                ? answer.toBuilder().setStale(true).setStaleBecause(cause).build()
                 : answer;
     }
 

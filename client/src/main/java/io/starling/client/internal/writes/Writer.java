@@ -112,7 +112,7 @@ public final class Writer implements WriteLinks.Listener {
         this.maxBytes = settings.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
         this.dropped = new DroppedWrites(maxBytes, loop.now());
-        this.own = new OwnWrites(loop);
+        this.own = new OwnWrites(loop, settings.ownCause());
     }
 
     public OwnWrites own() {
