@@ -83,9 +83,9 @@ final class Coverage {
 
     /** The newest snapshot at which progress has called a counted query exact, or 0. */
     long through(int number) {
-        for (Claim claim : claims) {
-            if (!claim.leftOut.get(number)) {
-                return claim.snapshot;
+        for (int at = 0; at < claims.size(); at++) {
+            if (!claims.get(at).leftOut.get(number)) {
+                return claims.get(at).snapshot;
             }
         }
         return number < older.length ? older[number] : 0;
@@ -143,7 +143,9 @@ final class Coverage {
     }
 
     private void keep(BitSet numbers, long snapshot) {
-        older = Arrays.copyOf(older, Math.max(older.length, numbers.length()));
+        if (older.length < numbers.length()) {
+            older = Arrays.copyOf(older, 2 * numbers.length());
+        }
         numbers.stream().forEach(number -> older[number] = Math.max(older[number], snapshot));
     }
 }

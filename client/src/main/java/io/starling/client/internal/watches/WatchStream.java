@@ -92,6 +92,7 @@ final class WatchStream extends Link implements Registration.Feed {
     private final Set<KeptQuery> staged = new LinkedHashSet<>();
     private final WatchOps outgoing = new WatchOps();
     private final Frame frame = new Frame();
+    private final Stragglers stragglers = new Stragglers();
 
     private final List<Runnable> rejections = new ArrayList<>();
     private @Nullable ShownResult[] byNumber = new ShownResult[16];
@@ -218,6 +219,7 @@ final class WatchStream extends Link implements Registration.Feed {
         feeding--;
         fed.clear(number);
         toldStale.clear(number);
+        stragglers.forget(number);
     }
 
     @Override
@@ -430,10 +432,7 @@ final class WatchStream extends Link implements Registration.Feed {
             others.andNot(toldStale);
         }
         long snapshot = coverage.narrow(others);
-        for (int number = others.nextSetBit(0); number >= 0; number = others.nextSetBit(number + 1)) {
-            long through = coverage.through(number);
-            snapshot = through >= snapshot ? snapshot : Math.min(snapshot, Math.max(through, shownAs(number).exactAt));
-        }
+        snapshot = Math.min(snapshot, stragglers.bound(others, number -> numbered(number).through()));
         watcher.report(new StreamProgress(
                 id, Addresses.serverOf(gateway), snapshot, reportedStale, feeding, unreportedResults, except));
         unreportedResults = 0;
