@@ -29,6 +29,8 @@ final class Placement {
         Object resultLock();
 
         List<String> wanted();
+
+        int streamsPerGateway();
     }
 
     final Rejects rejects;
@@ -68,7 +70,7 @@ final class Placement {
         boolean rush = homeless.size() > MOST_WAITING || homeless.element().shownVersion != 0;
         // Streams that ended together come back one after another, and the first must leave the others their share.
         int share = streams.stream().allMatch(stream -> stream.isNew(now))
-                ? MOST_WAITING + openQueries / Math.max(1, wanted.size())
+                ? MOST_WAITING + openQueries / Math.max(1, wanted.size() * watcher.streamsPerGateway())
                 : Integer.MAX_VALUE;
         for (int turn = 0; !homeless.isEmpty() && !targets.isEmpty(); turn++) {
             WatchStream target = rush ? targets.get(turn % targets.size()) : leastLoaded(targets);
@@ -86,7 +88,7 @@ final class Placement {
     void balance(List<String> wanted, long now) {
         rejects.tick(wanted, now);
         List<WatchStream> targets = targets(wanted, now);
-        targets.removeIf(target -> !wanted.contains(target.gateway)
+        targets.removeIf(target -> !target.isWanted(wanted)
                 || rejects.full.holds(target.place)
                 || !target.isFresh(now)
                 || target.waiting() > MOST_WAITING + target.queries.size() / 10);
@@ -97,10 +99,10 @@ final class Placement {
         boolean steady = !standings.probation.holds(lightest.gateway);
         for (WatchStream stream : streams) {
             int load = stream.queries.size();
-            if ((stream.isDelivering() || standings.isCatchingUp(stream, now)) && wanted.contains(stream.gateway)) {
+            if ((stream.isDelivering() || standings.isCatchingUp(stream, now)) && stream.isWanted(wanted)) {
                 continue; // Results that are on their way would start again.
             }
-            if (!wanted.contains(stream.gateway) || (steady && standings.lagNanos(stream) >= Link.SILENCE_NANOS)) {
+            if (!stream.isWanted(wanted) || (steady && standings.lagNanos(stream) >= Link.SILENCE_NANOS)) {
                 stream.leavingPerTick = Math.max(stream.leavingPerTick, LEAST_LEAVING_PER_TICK + load / TICKS_TO_LEAVE);
                 move(stream, targets, stream.leavingPerTick);
             } else {
@@ -133,7 +135,7 @@ final class Placement {
                 continue;
             }
             int score = (stream.isFresh(now) && standings.lagNanos(stream) < Front.LOST_NANOS ? 4 : 0)
-                    + (wanted.contains(stream.gateway) ? 2 : 0)
+                    + (stream.isWanted(wanted) ? 2 : 0)
                     + (rejects.full.holds(stream.place) ? 0 : 1);
             if (score > bestScore) {
                 best.clear();

@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import java.util.stream.Collectors;
 import io.grpc.Status;
 import io.starling.client.internal.gateways.Allowance;
 import io.starling.client.internal.gateways.Front;
@@ -26,6 +27,9 @@ final class Standings {
     private static final double MOST_FLEEING = 0.4;
 
     private static final double FLEEING_PER_TICK = 0.0005;
+
+    /** One gateway may have so many times the queries of the average one. */
+    private static final double UNEVENNESS = 1.25;
 
     /** So few cost nothing to move. */
     private static final int FEW_QUERIES = 1_000;
@@ -131,9 +135,11 @@ final class Standings {
         return Math.min(pongs.lagNanos(answeredNanos), usualAnsweredNanos - answeredNanos - PONG_LEEWAY_NANOS);
     }
 
-    /** One stream may always go, since with few gateways it has more than the share. */
+    /** One gateway's streams may always go, though with few gateways they have more than the share. */
     private boolean mayFlee(int fleeing, int queries) {
-        return flights.spend(fleeing, Math.max(fleeing, MOST_FLEEING * queries) + FEW_QUERIES);
+        long places = streams.stream().map(stream -> stream.place).distinct().count();
+        double share = places < streams.size() ? Math.max(MOST_FLEEING, UNEVENNESS / places) : MOST_FLEEING;
+        return flights.spend(fleeing, Math.max(fleeing, share * queries) + FEW_QUERIES);
     }
 
     /** The slower the best of the others is, the more the streams differ by chance, and the less a flight can gain. */
@@ -172,11 +178,14 @@ final class Standings {
                                 other.speaks(now) && (other.isFresh(now) || silentNanos >= OVERLOADED_SILENCE_NANOS));
     }
 
-    /** What most of the streams that ever spoke have reached, or the better one of two. */
+    /** What most of the gateways that ever spoke have reached on their best stream, or the better one of two. */
     private long median(ToLongFunction<WatchStream> measure) {
         long[] values = streams.stream()
                 .filter(Link::wasHeard)
-                .mapToLong(measure)
+                .collect(Collectors.toMap(stream -> stream.place, measure::applyAsLong, Math::max))
+                .values()
+                .stream()
+                .mapToLong(Long::longValue)
                 .sorted()
                 .toArray();
         return values.length == 0 ? Pings.NEVER : values[values.length == 2 ? 1 : (values.length - 1) / 2];

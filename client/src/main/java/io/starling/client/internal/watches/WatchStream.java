@@ -81,6 +81,9 @@ final class WatchStream extends Link implements Registration.Feed {
     long reachedAwakeNanos;
     boolean outOfTouch;
 
+    /** Its gateway has enough other streams. */
+    boolean surplus;
+
     /** How many queries leave it in one tick, or 0 while it is not being left. */
     int leavingPerTick;
 
@@ -119,6 +122,11 @@ final class WatchStream extends Link implements Registration.Feed {
         this.results = results;
         this.id = id;
         this.place = place;
+    }
+
+    /** Whether it is to keep queries, given the gateways that are. */
+    boolean isWanted(List<String> gateways) {
+        return !surplus && gateways.contains(gateway);
     }
 
     boolean speaks(long now) {

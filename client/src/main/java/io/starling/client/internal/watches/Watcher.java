@@ -38,6 +38,10 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     private static final int LEAST_STREAMS = 2;
 
     private static final int QUERIES_PER_EXTRA_STREAM = 50;
+
+    /** A gateway serves a stream on one thread, and hard queries take it 25 microseconds a second each. */
+    private static final int MOST_QUERIES_PER_STREAM = 16_000;
+
     private static final int MOST_STREAMS_THROUGH_A_BALANCER = 8;
 
     /** Below it a gateway may run 0.7.0, which refuses a watch with that field. */
@@ -354,7 +358,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         }
         standings.review(queryCount);
         for (WatchStream stream : List.copyOf(streams)) {
-            if (stream.queries.isEmpty() && !wanted.contains(stream.gateway)) {
+            if (stream.queries.isEmpty() && !stream.isWanted(wanted)) {
                 stream.end(Status.OK);
             }
         }
@@ -372,18 +376,32 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         results.tick();
     }
 
+    @Override
+    public int streamsPerGateway() {
+        return streamsPerGateway(queryCount);
+    }
+
+    private int streamsPerGateway(int queries) {
+        return 1 + queries / (MOST_QUERIES_PER_STREAM * Math.max(1, wanted().size()));
+    }
+
     private void openStreams(long now) {
         List<String> wanted = directory.addresses();
+        int queries = queryCount;
+        Map<String, Integer> byPlace = new HashMap<>();
+        for (WatchStream stream : streams) {
+            // Only once half of the queries have gone, so that a count that wavers moves none.
+            stream.surplus = byPlace.merge(stream.place, 1, Integer::sum) > streamsPerGateway(2 * queries);
+        }
         long useful = streams.stream()
-                .filter(stream -> wanted.contains(stream.gateway)
+                .filter(stream -> stream.isWanted(wanted)
                         && !placement.rejects.full.holds(stream.place)
                         && (stream.isFresh(now) || now - stream.openedNanos < Freshness.NANOS))
                 .count();
-        long missing = queryCount == 0 ? 0 : LEAST_STREAMS + queryCount / QUERIES_PER_EXTRA_STREAM - useful;
+        long missing = queries == 0 ? 0 : LEAST_STREAMS + queries / QUERIES_PER_EXTRA_STREAM - useful;
         for (String gateway : wanted) {
-            if (missing > 0
-                    && backoff.allows(gateway, now)
-                    && streams.stream().noneMatch(stream -> stream.gateway.equals(gateway))) {
+            long open = streams.stream().filter(stream -> stream.gateway.equals(gateway)).count();
+            for (; open < streamsPerGateway(queries) && missing > 0 && backoff.allows(gateway, now); open++) {
                 open(gateway, gateway);
                 missing--;
             }
