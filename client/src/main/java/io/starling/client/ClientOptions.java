@@ -158,10 +158,23 @@ public final class ClientOptions {
         return this;
     }
 
-    /** The threads that keep standing queries and call their listeners. One by default. */
+    /**
+     * Lets the listeners of different standing queries, and the progress listener, run at the same time. By default they take
+     * turns, also when the client has several watch threads. Each query's own calls come one at a time and in order either way.
+     */
+    public ClientOptions concurrentListeners(boolean concurrent) {
+        settings.concurrentListeners = concurrent;
+        return this;
+    }
+
+    /**
+     * Fixes the number of threads that keep standing queries. Several also turn on {@link #concurrentListeners}. By default the
+     * client starts with one, and takes another whenever one nears full, up to half of the cores.
+     */
     public ClientOptions watchThreads(int watchThreads) {
         require(watchThreads > 0, "watchThreads must be above zero, not " + watchThreads);
         settings.watchThreads = watchThreads;
+        settings.concurrentListeners |= watchThreads > 1;
         return this;
     }
 

@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import io.starling.client.internal.watches.Watchers;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
@@ -20,7 +21,6 @@ import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
-import io.starling.client.internal.watches.Watcher;
 import io.starling.client.internal.writes.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +53,7 @@ public final class StarlingClient implements AutoCloseable {
     private final Calls calls;
     private final Sources sources;
     private final Writer writer;
-    private final List<Watcher> watchers = new ArrayList<>();
+    private final Watchers watchers;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private StarlingClient(ClientOptions options) {
@@ -64,12 +64,8 @@ public final class StarlingClient implements AutoCloseable {
         calls = new Calls(callLoop, directory, settings);
         sources = new Sources(callLoop, directory, calls);
         writer = new Writer(newLoop("writes"), directory, settings);
-        var streamIds = new AtomicInteger();
-        for (int i = 0; i < settings.watchThreads; i++) {
-            var loop = newLoop("watch-" + i);
-            watchers.add(new Watcher(loop, directory, settings, streamIds::getAndIncrement, writer.own()::floor));
-        }
-        directory.start(id -> loops.forEach(loop -> loop.clusterId = id));
+        watchers = new Watchers(this::newLoop, callLoop, directory, settings, writer.own()::floor);
+        directory.start(this::onClusterId);
         calls.start();
         if (settings.behind != null) {
             writer.start();
@@ -194,7 +190,12 @@ public final class StarlingClient implements AutoCloseable {
      * @param moves whether a circle or an area also follows its members' positions, as a nearest query always does
      */
     public StandingQuery watch(String name, Query query, boolean moves, WatchListener listener) {
-        return watchers.get(Math.floorMod(name.hashCode(), watchers.size())).watch(name, query, moves, listener);
+        return watchers.watch(name, query, moves, listener);
+    }
+
+    /** One for each watch thread. They show a slow listener, and how far each stream lags. */
+    public List<WatchMetrics> watchMetrics() {
+        return watchers.metrics();
     }
 
     public CompletableFuture<ClusterStatus> status() {
@@ -257,7 +258,7 @@ public final class StarlingClient implements AutoCloseable {
     @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
-            watchers.forEach(Watcher::close);
+            watchers.close();
             writer.close();
             callLoop.shutDown(() -> {
                 sources.close();
@@ -270,8 +271,17 @@ public final class StarlingClient implements AutoCloseable {
 
     private Loop newLoop(String name) {
         var loop = loopFactory.make(name, settings);
-        loops.add(loop);
+        synchronized (loops) {
+            loop.clusterId = loops.isEmpty() ? "" : loops.get(0).clusterId;
+            loops.add(loop);
+        }
         return loop;
+    }
+
+    private void onClusterId(String id) {
+        synchronized (loops) {
+            loops.forEach(loop -> loop.clusterId = id);
+        }
     }
 
     private CompletableFuture<ClusterStatus> drain(DrainRequest.Builder drain) {

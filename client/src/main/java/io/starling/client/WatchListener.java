@@ -3,8 +3,8 @@ package io.starling.client;
 import io.starling.client.internal.transport.Loop;
 
 /**
- * Hears of one standing query. Calls come one at a time on a watch thread, which other queries share, so they must not
- * block. They may call the client.
+ * Hears of one standing query. Calls come one at a time and in order on a watch thread, though not always on the same one. Other
+ * queries share it, so they must not block. They may call the client.
  */
 @FunctionalInterface
 public interface WatchListener {

@@ -98,6 +98,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile UnaryOperator<Answered.Builder> onQuestion =
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
+    volatile BiConsumer<Subscriber, WatchOp> onWatchOp = (stream, op) -> {};
     volatile Consumer<StreamObserver<FenceResults>> onFences = replies -> {};
     volatile BiConsumer<EventsRequest, StreamObserver<EventsFrame>> onEvents = (request, frames) -> {};
     volatile BiConsumer<VouchRequest, StreamObserver<VouchReply>> onVouch = (request, replies) -> {};
@@ -323,6 +324,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 case UNWATCH -> unwatches.add(op.getUnwatch());
                 default -> ping = op.getPing();
             }
+            onWatchOp.accept(this, op);
         }
     }
 

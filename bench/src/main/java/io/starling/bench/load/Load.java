@@ -27,7 +27,6 @@ public final class Load implements AutoCloseable {
     private static final int REPORTERS_PER_CLIENT = 3;
 
     private static final int SEATS_PER_USHER = 110_000;
-    private static final int QUERIES_PER_THREAD = 110_000;
     private static final int MOST_BYTES_PER_REPORT = 330;
     private static final double LEAST_CHECKS_PER_SECOND = 500;
     private static final double MOST_CHECKS_PER_SECOND = 4000;
@@ -67,7 +66,7 @@ public final class Load implements AutoCloseable {
         this.evidence = evidence;
         client = StarlingClient.connect(options.name("bench").executor(Runnable::run)
                 .maxPendingBytes(Outcomes.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
-                .watchThreads(1 + city.seats().count() / part.count() / QUERIES_PER_THREAD)
+                .concurrentListeners(true)
                 .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress, System.nanoTime()))));
         fences = city.traits().fences.isEmpty() ? null : new FenceKeeper(city, part, client.fences(), evidence);
         double peakRate = city.fleet().timetable().peakRate() / part.count();

@@ -1,5 +1,7 @@
 package io.starling.bench.load;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.starling.client.StreamProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,9 @@ final class ProbeLanes {
     /** A query may have left a stream that has fallen silent. So after this long, any stream's progress will do. */
     private static final long PATIENCE_NANOS = 15_000_000;
 
+    /** The library may retire a thread. So a lane that has had no progress for this long loses its probes. */
+    private static final long SILENCE_NANOS = 100_000_000;
+
     private static final int MOST_ARRIVALS = 1500;
     private static final int STRAYS_PER_CALL = 200;
 
@@ -36,6 +41,7 @@ final class ProbeLanes {
     final LongAdder members = new LongAdder();
 
     private final ThreadLocal<Lane> ofThread = ThreadLocal.withInitial(Lane::new);
+    private final Map<Integer, Lane> ofStream = new ConcurrentHashMap<>();
     private final BlockingQueue<Pending> strays = new ArrayBlockingQueue<>(MOST_STRAYS);
     private final AtomicInteger unfinished = new AtomicInteger();
 
@@ -55,12 +61,24 @@ final class ProbeLanes {
     /** The probes of one thread. */
     static final class Lane {
         private final BlockingQueue<Pending> arrivals = new ArrayBlockingQueue<>(MOST_ARRIVALS);
+
+        /** Guarded by itself. */
         private final List<Pending> probes = new ArrayList<>();
+
         private final List<Runnable> deferred = new ArrayList<>();
+
+        private final Thread thread = Thread.currentThread();
+
+        private volatile long heardNanos;
 
         // What results have brought since the last progress.
         int changes;
         int memberGrowth;
+
+        /** The library may pass a query to another of its threads. */
+        boolean isOfThisThread() {
+            return thread == Thread.currentThread();
+        }
 
         /** Puts off a listener's bookkeeping until the frame's end, where its time is not taken for the library's. */
         void defer(Runnable bookkeeping) {
@@ -75,6 +93,10 @@ final class ProbeLanes {
     /** The lane is null for a query that has had no result yet. */
     void add(Pending probe, @Nullable Lane lane) {
         unfinished.incrementAndGet();
+        pass(probe, lane);
+    }
+
+    private void pass(Pending probe, @Nullable Lane lane) {
         if (lane == null || !lane.arrivals.offer(probe)) {
             addStray(probe);
         }
@@ -82,8 +104,12 @@ final class ProbeLanes {
 
     void observeOwn(StreamProgress progress, long nowNanos) {
         Lane lane = ofThread.get();
-        lane.arrivals.drainTo(lane.probes);
-        lane.probes.removeIf(probe -> leavesLane(probe, progress.streamId(), nowNanos));
+        lane.heardNanos = nowNanos;
+        ofStream.putIfAbsent(progress.streamId(), lane);
+        synchronized (lane.probes) {
+            lane.arrivals.drainTo(lane.probes);
+            lane.probes.removeIf(probe -> leavesLane(probe, lane, progress.streamId(), nowNanos));
+        }
         lane.deferred.forEach(Runnable::run);
         lane.deferred.clear();
         results.add(progress.results());
@@ -96,6 +122,15 @@ final class ProbeLanes {
     /** Call every few milliseconds. */
     void observeStrays() {
         List<Pending> next = new ArrayList<>();
+        for (Lane lane : ofStream.values()) {
+            if (System.nanoTime() - lane.heardNanos >= SILENCE_NANOS) {
+                synchronized (lane.probes) {
+                    lane.arrivals.drainTo(lane.probes);
+                    lane.probes.forEach(this::addStray);
+                    lane.probes.clear();
+                }
+            }
+        }
         strays.drainTo(next, STRAYS_PER_CALL);
         next.removeIf(this::finishes);
         next.forEach(this::addStray);
@@ -105,7 +140,7 @@ final class ProbeLanes {
         return unfinished.get() == 0;
     }
 
-    private boolean leavesLane(Pending probe, int stream, long nowNanos) {
+    private boolean leavesLane(Pending probe, Lane lane, int stream, long nowNanos) {
         if (probe.looks > 0 && probe.stream != stream && nowNanos - probe.lookedNanos < PATIENCE_NANOS) {
             return false;
         }
@@ -118,7 +153,11 @@ final class ProbeLanes {
         }
         probe.stream = probe.streamId();
         probe.lookedNanos = nowNanos;
-        return false;
+        Lane feeder = ofStream.getOrDefault(probe.stream, lane);
+        if (feeder != lane) {
+            pass(probe, feeder);
+        }
+        return feeder != lane;
     }
 
     private void addStray(Pending probe) {

@@ -155,10 +155,13 @@ final class Subscriber {
             }
             resultSnapshot = snapshot;
             ProbeLanes.Lane own = lane;
-            if (own == null) {
+            if (own == null || !own.isOfThisThread()) {
+                boolean isFirst = own == null;
                 own = all.lanes.ofThisThread();
                 lane = own;
-                Subscriber.this.onStale(false); // From here on the library announces each change, starting from fresh.
+                if (isFirst) {
+                    Subscriber.this.onStale(false); // From here on the library announces each change, starting from fresh.
+                }
             }
             if (snapshot >= awaited) {
                 awaited = Long.MAX_VALUE;

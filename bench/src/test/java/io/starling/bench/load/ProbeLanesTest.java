@@ -2,6 +2,7 @@ package io.starling.bench.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.CompletableFuture;
 import io.starling.client.StreamProgress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,31 @@ class ProbeLanesTest {
         progress(STREAM + 1, 1);
         assertThat(lanes.isSettled()).isFalse();
         progress(STREAM + 1, 20);
+        assertThat(lanes.isSettled()).isTrue();
+    }
+
+    @Test
+    void aProbeDoesNotWaitForAThreadThatHasRetired() {
+        Counted probe = add();
+        progress(STREAM, System.nanoTime() / 1_000_000 - 1000);
+        probe.held = true;
+        lanes.observeStrays();
+        assertThat(lanes.isSettled()).isTrue();
+    }
+
+    @Test
+    void aProbeFollowsItsQueryToAnotherThread() {
+        progress(STREAM, 0);
+        var probe = new Counted();
+        CompletableFuture.runAsync(
+                        () -> {
+                            lanes.add(probe, lanes.ofThisThread());
+                            progress(STREAM + 1, 1);
+                        },
+                        task -> new Thread(task).start())
+                .join();
+        probe.held = true;
+        progress(STREAM, 2);
         assertThat(lanes.isSettled()).isTrue();
     }
 

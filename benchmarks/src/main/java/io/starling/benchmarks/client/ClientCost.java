@@ -1,5 +1,6 @@
 package io.starling.benchmarks.client;
 
+import java.util.stream.IntStream;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.starling.api.v1.WatchFrame;
@@ -53,6 +54,7 @@ public final class ClientCost {
                 .start();
         var told = new Semaphore(0);
         var options = ClientOptions.servers("127.0.0.1:" + server.getPort())
+                .watchThreads(1)
                 .progressListener(progress -> told.release(progress.results()));
         try (StarlingClient client = StarlingClient.connect(options)) {
             timeWrites(client);
@@ -68,13 +70,15 @@ public final class ClientCost {
             client.watch("q" + i, query.build(), new Counter());
             told.acquire(i % 1000 == 999 ? 1000 : 0);
         }
-        MadeUpGateway.Stream stream = gateway.streams.get(0);
+        List<MadeUpGateway.Stream> streams = gateway.streams;
         System.out.print("ns for a result:");
         for (int round = 0; round < ROUNDS; round++) {
-            List<WatchFrame> frames = stream.prepare(FRAMES, RESULTS_IN_FRAME);
+            List<WatchFrame> frames = IntStream.range(0, FRAMES)
+                    .mapToObj(frame -> streams.get(frame % streams.size()).prepare(RESULTS_IN_FRAME))
+                    .toList();
             long before = libraryNanos();
-            for (WatchFrame frame : frames) {
-                stream.send(frame);
+            for (int frame = 0; frame < FRAMES; frame++) {
+                streams.get(frame % streams.size()).send(frames.get(frame));
                 told.acquire(RESULTS_IN_FRAME);
             }
             System.out.print(" " + (libraryNanos() - before) / (FRAMES * RESULTS_IN_FRAME));

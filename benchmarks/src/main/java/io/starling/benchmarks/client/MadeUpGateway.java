@@ -32,17 +32,13 @@ final class MadeUpGateway extends StarlingGrpc.StarlingImplBase {
             this.out = out;
         }
 
-        /** Frames to {@link #send} in this order. */
-        synchronized List<WatchFrame> prepare(int frames, int resultsInEach) {
-            List<WatchFrame> prepared = new ArrayList<>();
-            for (int i = 0; i < frames; i++) {
-                var frame = WatchFrame.newBuilder();
-                for (int result = 0; result < resultsInEach; result++) {
-                    frame.addResults(results.next());
-                }
-                prepared.add(PackedResults.pack(frame));
+        /** The next frame to {@link #send}. */
+        synchronized WatchFrame prepare(int count) {
+            var frame = WatchFrame.newBuilder();
+            for (int result = 0; result < count; result++) {
+                frame.addResults(results.next());
             }
-            return prepared;
+            return PackedResults.pack(frame);
         }
 
         synchronized void send(WatchFrame frame) {

@@ -35,7 +35,12 @@ public final class Settings {
     public Duration retryFor = Duration.ofSeconds(10);
     public Duration linger = Duration.ofMillis(3);
     public int maxPendingBytes = 64 << 20;
-    public int watchThreads = 1;
+
+    /** If 0, there are as many as are needed, up to the most. */
+    public int watchThreads;
+
+    public int mostWatchThreads = (Runtime.getRuntime().availableProcessors() + 1) / 2;
+    public boolean concurrentListeners;
     public Executor executor = ForkJoinPool.commonPool();
 
     public @Nullable Consumer<StreamProgress> progressListener;

@@ -56,6 +56,10 @@ final class Freshness {
         return isNews;
     }
 
+    long staleBefore() {
+        return staleBefore;
+    }
+
     Floors at(long nowNanos) {
         long own = ownFloor.getAsLong();
         long least = Math.max(staleBefore, own);

@@ -1,5 +1,7 @@
 package io.starling.client.internal.watches;
 
+import java.util.function.Function;
+import io.starling.client.StarlingException;
 import java.util.Objects;
 import java.util.Optional;
 import io.starling.api.v1.StaleCause;
@@ -31,9 +33,12 @@ final class KeptQuery extends StandingQuery {
 
         boolean rejects(KeptQuery query, Query definition);
 
-        void replace(KeptQuery query, long version, byte[] request, boolean area);
+        void failSoon(KeptQuery query, StarlingException error);
 
-        void drop(KeptQuery query);
+        /** This and the next return false, and do nothing, if the query has gone to another watcher. */
+        boolean replace(KeptQuery query, long version, byte[] request, boolean area);
+
+        boolean drop(KeptQuery query);
     }
 
     /**
@@ -80,9 +85,11 @@ final class KeptQuery extends StandingQuery {
     boolean admitted;
     boolean listedAsFrozen;
     final Registration registration = new Registration();
-    private final Keeper watcher;
     final boolean moves;
     private final String name;
+
+    /** Only this watcher changes it, on its thread and under both its locks. */
+    volatile Keeper keeper;
 
     // Written under the lock of the watcher's inbox.
     volatile long askedVersion = 1;
@@ -93,8 +100,8 @@ final class KeptQuery extends StandingQuery {
     boolean askedArea;
     boolean inInbox;
 
-    KeptQuery(Keeper watcher, String name, Query query, boolean moves, WatchListener listener) {
-        this.watcher = watcher;
+    KeptQuery(Keeper keeper, String name, Query query, boolean moves, WatchListener listener) {
+        this.keeper = keeper;
         this.name = name;
         this.moves = moves;
         this.shown = new ShownResult(this, listener);
@@ -111,63 +118,49 @@ final class KeptQuery extends StandingQuery {
     public synchronized long replace(Query query) {
         long version = askedVersion + 1;
         byte[] encoded = encode(version, query);
-        if (!watcher.rejects(this, query)) {
-            watcher.replace(this, version, encoded, isArea(query));
+        for (boolean done = keeper.rejects(this, query); !done; ) {
+            done = keeper.replace(this, version, encoded, isArea(query));
         }
         return version;
     }
 
     @Override
     public void close() {
-        watcher.drop(this);
+        for (boolean done = false; !done; ) {
+            done = keeper.drop(this);
+        }
     }
 
     @Override
     public QueryResult result() {
-        long version;
-        long snapshot;
-        boolean stale;
-        Members copy;
-        synchronized (watcher.resultLock()) {
-            version = shownVersion;
-            snapshot = through();
-            stale = isStale();
-            copy = shown.copy();
-        }
-        return new QueryResult(version, snapshot, stale, copy.ranked(), copy.size());
+        record Copy(long version, long snapshot, boolean stale, Members members) {}
+        Copy copy = read(watcher -> new Copy(shownVersion, through(), isStaleAt(watcher.floors()), shown.copy()));
+        return new QueryResult(copy.version, copy.snapshot, copy.stale, copy.members.ranked(), copy.members.size());
     }
 
     @Override
     public int size() {
-        synchronized (watcher.resultLock()) {
-            return shown.size();
-        }
+        return read(watcher -> shown.size());
     }
 
     @Override
     public long version() {
-        synchronized (watcher.resultLock()) {
-            return shownVersion;
-        }
+        return read(watcher -> shownVersion);
     }
 
     @Override
     public long exactThrough() {
-        synchronized (watcher.resultLock()) {
-            return through();
-        }
+        return read(watcher -> through());
     }
 
     @Override
     public boolean isStale() {
-        synchronized (watcher.resultLock()) {
-            return isStaleAt(watcher.floors());
-        }
+        return read(watcher -> isStaleAt(watcher.floors()));
     }
 
     @Override
     public Optional<StaleCause> staleBecause() {
-        synchronized (watcher.resultLock()) {
+        return read(watcher -> {
             Floors floors = watcher.floors();
             if (!isStaleAt(floors)) {
                 return Optional.empty();
@@ -176,13 +169,23 @@ final class KeptQuery extends StandingQuery {
             StaleCause given = stream == null ? null : stream.staleBecause();
             boolean lacksOwn = shownVersion > 0 && through() < floors.own() && (given == null || !isMarked());
             return Optional.of(lacksOwn ? watcher.ownCause() : Objects.requireNonNullElse(given, LATE));
-        }
+        });
     }
 
     @Override
     public int streamId() {
-        synchronized (watcher.resultLock()) {
-            return shown.fed ? registration.stream().id() : -1;
+        return read(watcher -> shown.fed ? registration.stream().id() : -1);
+    }
+
+    /** Runs the reader under the result lock of the watcher that keeps the query. */
+    private <T> T read(Function<Keeper, T> reader) {
+        while (true) {
+            Keeper watcher = keeper;
+            synchronized (watcher.resultLock()) {
+                if (watcher == keeper) {
+                    return reader.apply(watcher);
+                }
+            }
         }
     }
 

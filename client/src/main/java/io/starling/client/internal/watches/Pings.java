@@ -12,7 +12,11 @@ final class Pings {
     private long answeredNanos = NEVER;
     private long roundTripNanos;
 
+    /** When the oldest ping without an answer was sent, as far as that is known. */
+    private long owedNanos;
+
     long next(long now) {
+        owedNanos = token == pong ? now : owedNanos;
         sentNanos[slot(++token)] = now;
         return token;
     }
@@ -26,6 +30,7 @@ final class Pings {
             pong = answered;
             answeredNanos = sentNanos[slot(pong)];
             roundTripNanos = now - answeredNanos;
+            owedNanos = sentNanos[slot(pong + 1)];
         }
         return sentNanos[slot(answered)];
     }
@@ -37,6 +42,11 @@ final class Pings {
     /** How long the newest answered ping took, which is about how long the cluster takes to show a write. */
     long roundTripNanos() {
         return roundTripNanos;
+    }
+
+    /** The same, or how long a ping has been waiting if that is longer. */
+    long lagNanos(long now) {
+        return Math.max(roundTripNanos, token == pong ? 0 : now - owedNanos);
     }
 
     private int slot(long token) {

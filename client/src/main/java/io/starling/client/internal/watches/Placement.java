@@ -91,7 +91,7 @@ final class Placement {
         targets.removeIf(target -> !target.isWanted(wanted)
                 || rejects.full.holds(target.place)
                 || !target.isFresh(now)
-                || target.waiting() > MOST_WAITING + target.queries.size() / 10);
+                || owesResults(target));
         if (targets.isEmpty()) {
             return;
         }
@@ -112,6 +112,30 @@ final class Placement {
                 }
             }
         }
+    }
+
+    /** Whether moves to this watcher should pause. */
+    boolean owesResults() {
+        return homeless.size() > MOST_WAITING || streams.stream().anyMatch(Placement::owesResults);
+    }
+
+    /** About so many queries that lose little by a move, from all streams alike. */
+    List<KeptQuery> movable(int most) {
+        List<KeptQuery> chosen = new ArrayList<>();
+        int all = streams.stream().mapToInt(stream -> stream.queries.size()).sum();
+        for (WatchStream stream : streams) {
+            int size = stream.queries.size();
+            int looks = (int) Math.min(size, Math.ceil((double) most * size / Math.max(1, all)));
+            for (int i = 0, from = looks > 0 ? loop.random().nextInt(size) : 0; i < looks; i++) {
+                chosen.add(stream.queries.get((from + i) % size));
+            }
+        }
+        chosen.removeIf(query -> !WatchStream.isLight(query));
+        return chosen;
+    }
+
+    private static boolean owesResults(WatchStream stream) {
+        return stream.waiting() > MOST_WAITING + stream.queries.size() / 10;
     }
 
     private boolean placeElsewhere(KeptQuery query, Set<String> tried) {

@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import java.util.function.Predicate;
 import io.starling.client.internal.watches.Freshness.Floors;
 import io.starling.api.ChangeList;
 import io.starling.api.Members;
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
 final class Results {
     private final Loop loop;
     private final Freshness freshness;
+    private final Workload workload;
+    private final Predicate<KeptQuery> isKept;
     private final Consumer<KeptQuery> onServed;
     private List<LazyChanges> untold = new ArrayList<>();
     private List<KeptQuery> toRecheck = new ArrayList<>();
@@ -28,7 +31,10 @@ final class Results {
 
     final Prefetcher prefetcher = new Prefetcher();
 
-    Results(Loop loop, Freshness freshness, Consumer<KeptQuery> onServed) {
+    /** @param isKept false for a query that has gone to another watcher */
+    Results(Loop loop, Freshness freshness, Workload workload, Predicate<KeptQuery> isKept, Consumer<KeptQuery> onServed) {
+        this.workload = workload;
+        this.isKept = isKept;
         this.onServed = onServed;
         this.loop = loop;
         this.freshness = freshness;
@@ -99,12 +105,23 @@ final class Results {
             query.graceUntilNanos = query.registration.stream().localPongs().untilNanos(query.shown.exactAt);
             query.shown.fed = false;
             query.registration.stream().onFrozen(query.registration.number);
-            if (!query.listedAsFrozen) {
-                query.listedAsFrozen = true;
-                frozen.add(query);
-            }
-            watchClockFor(query);
+            listAsFrozen(query);
         }
+    }
+
+    /** The query is new to this watcher. It has a result if it comes from another. */
+    void takeOver(KeptQuery query) {
+        if (query.shownVersion > 0) {
+            listAsFrozen(query);
+        }
+    }
+
+    private void listAsFrozen(KeptQuery query) {
+        if (!query.listedAsFrozen) {
+            query.listedAsFrozen = true;
+            frozen.add(query);
+        }
+        watchClockFor(query);
     }
 
     /** The query may have turned stale or fresh. */
@@ -124,6 +141,9 @@ final class Results {
     }
 
     private void reviewFrozen(KeptQuery query, Floors floors) {
+        if (!isKept.test(query)) {
+            return;
+        }
         query.listedAsFrozen =
                 !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleAt(floors);
         if (query.listedAsFrozen) {
@@ -145,6 +165,27 @@ final class Results {
 
     /** @param mayBeFresh false if the untold results are sure to be stale, which spares a look at each one's query */
     void tell(boolean mayBeFresh) {
+        if (!untold.isEmpty()) {
+            workload.listen(() -> tellResults(mayBeFresh));
+            // A new one, since G1 makes a store into an old array far dearer.
+            untold = new ArrayList<>(Frame.GROUP);
+        }
+        if (!toRecheck.isEmpty()) {
+            List<KeptQuery> queries = toRecheck;
+            toRecheck = new ArrayList<>();
+            Floors floors = freshness.at(loop.now());
+            for (int from = 0; from < queries.size(); from += Frame.GROUP) {
+                List<KeptQuery> turned = new ArrayList<>();
+                List<KeptQuery> group = queries.subList(from, Math.min(queries.size(), from + Frame.GROUP));
+                prefetcher.forEach(group, query -> noteStaleness(query, floors, turned));
+                if (!turned.isEmpty()) {
+                    workload.listen(() -> turned.forEach(Results::tellStaleness));
+                }
+            }
+        }
+    }
+
+    private void tellResults(boolean mayBeFresh) {
         for (LazyChanges changes : untold) {
             ShownResult shown = changes.after;
             shown.untold = false;
@@ -160,16 +201,6 @@ final class Results {
                 }
             }
             changes.expire();
-        }
-        if (!untold.isEmpty()) {
-            // A new one, since G1 makes a store into an old array far dearer.
-            untold = new ArrayList<>(Frame.GROUP);
-        }
-        if (!toRecheck.isEmpty()) {
-            List<KeptQuery> queries = toRecheck;
-            toRecheck = new ArrayList<>();
-            Floors floors = freshness.at(loop.now());
-            prefetcher.forEach(queries, query -> tellStaleness(query, floors));
         }
     }
 
@@ -207,7 +238,7 @@ final class Results {
         untold.add(changes);
     }
 
-    private void tellStaleness(KeptQuery query, Floors floors) {
+    private void noteStaleness(KeptQuery query, Floors floors, List<KeptQuery> toTell) {
         boolean stale = query.isStaleAt(floors);
         boolean turned = stale != query.shown.toldStale || query.shown.sawFresh;
         query.shown.sawFresh = false;
@@ -216,7 +247,13 @@ final class Results {
             if (query.shown.fed) {
                 query.registration.stream().onTold(query.registration.number, stale);
             }
-            Loop.guarded(() -> query.shown.listener.onStale(query, stale));
+            toTell.add(query);
+        }
+    }
+
+    private static void tellStaleness(KeptQuery query) {
+        if (!query.shown.closed) {
+            Loop.guarded(() -> query.shown.listener.onStale(query, query.shown.toldStale));
         }
     }
 }

@@ -59,6 +59,9 @@ final class WatchStream extends Link implements Registration.Feed {
         /** Call under the result lock. */
         void onStaleBefore(long snapshot);
 
+        /** Takes when the stream began with the frame that it has just finished. */
+        void onFrame(long beganNanos);
+
         boolean isMonitored();
 
         void report(StreamProgress progress);
@@ -145,9 +148,11 @@ final class WatchStream extends Link implements Registration.Feed {
 
     /** Those that lose little by a move. Any other may be the one whose result is on its way. */
     List<KeptQuery> lightQueries() {
-        return queries.stream()
-                .filter(query -> query.shown.fed && query.shown.size() <= MOST_LIGHT_MEMBERS)
-                .toList();
+        return queries.stream().filter(WatchStream::isLight).toList();
+    }
+
+    static boolean isLight(KeptQuery query) {
+        return query.shown.fed && query.shown.size() <= MOST_LIGHT_MEMBERS;
     }
 
     /** How many of its queries wait for a result. */
@@ -282,6 +287,7 @@ final class WatchStream extends Link implements Registration.Feed {
 
     @Override
     protected void onMessage(byte[] message, int length) throws IOException {
+        long beganNanos = heardNanos();
         firstHeardNanos = Math.min(firstHeardNanos, heardNanos());
         frame.open(message, length);
         synchronized (watcher.resultLock()) {
@@ -320,6 +326,7 @@ final class WatchStream extends Link implements Registration.Feed {
         if (!unsent.isEmpty()) {
             flush();
         }
+        watcher.onFrame(beganNanos);
     }
 
     private void onReceipt(Receipt receipt) {

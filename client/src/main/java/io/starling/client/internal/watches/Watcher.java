@@ -1,5 +1,9 @@
 package io.starling.client.internal.watches;
 
+import io.starling.client.internal.transport.Addresses;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import io.starling.client.WatchMetrics;
 import io.starling.api.v1.StaleCause;
 import io.starling.client.internal.watches.Freshness.Floors;
 import io.grpc.Status;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a share of the standing queries on streams to good gateways. A gateway is given up only for one that does
  * better.
  */
-public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Owner {
+final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Owner {
     /** The streams take turns, so that together they prove freshness more often than each does. */
     private static final int TICKS_PER_PING = 5;
 
@@ -47,7 +51,42 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     /** Below it a gateway may run 0.7.0, which refuses a watch with that field. */
     private static final int LEVEL_OF_LAST_METERS = 7;
 
+    /** A query that moves is started again in the cluster, which can start some tens of thousands a second. */
+    private static final long NANOS_PER_MOVE = 50_000;
+
+    private static final int MOST_MOVES_AT_ONCE = 2_000;
+
+    /** All of a client's watchers, as one of them sees them. Any thread may call. */
+    interface Team {
+        int RETIRED = -1;
+
+        int nextStreamId();
+
+        /** The query is closed, and its name is free. */
+        void forget(KeptQuery query);
+
+        /** For how many queries it is to keep streams, or {@link #RETIRED}. */
+        int plannedQueries(Watcher watcher);
+
+        /** Call after each window, and say whether the last call gave any relief. */
+        @Nullable
+        Relief review(Watcher watcher, boolean isRelieved);
+    }
+
+    /** So many queries are to go to another watcher, within a window. */
+    record Relief(Watcher taker, int queries) {}
+
+    /**
+     * What other threads know of a watcher.
+     *
+     * @param load how busy it has been in both of the last two windows, so that one pause counts for nothing
+     * @param takesQueries whether it has a stream that is fresh
+     */
+    record Standing(WatchMetrics metrics, double load, boolean takesQueries) {}
+
     private final Loop loop;
+    private final Team team;
+    private final Workload workload;
 
     /** Held while results change, and by other threads while they read one. Never held while a listener runs. */
     private final Object resultLock = new Object();
@@ -57,18 +96,25 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
 
     private final Directory directory;
     private final @Nullable Consumer<StreamProgress> progressListener;
-    private final IntSupplier streamIds;
     private final StaleCause ownCause;
 
     // Guarded by the inbox, which holds a query once at most.
     private final List<KeptQuery> inbox = new ArrayList<>();
-    private final Map<String, KeptQuery> byName = new HashMap<>();
     private boolean closed;
 
     /** An intake wakes this thread and every gateway's, so a busy caller's changes wait for the next tick. */
     private boolean busy;
 
-    private volatile int queryCount;
+    private final AtomicInteger queryCount = new AtomicInteger();
+
+    private volatile Standing standing = new Standing(new WatchMetrics(0, 0, 0, List.of()), 0, false);
+
+    /** Whether moving more queries here would only make them wait longer. */
+    private volatile boolean owesResults;
+
+    private @Nullable Relief relief;
+    private int relieved;
+    private long relievedNanos;
 
     private final Results results;
     private final List<WatchStream> streams = new ArrayList<>();
@@ -78,35 +124,44 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     private boolean ticking;
     private long ticks;
 
-    public Watcher(Loop loop, Directory directory, Settings settings, IntSupplier streamIds, LongSupplier ownFloor) {
+    Watcher(Loop loop, Team team, Directory directory, Settings settings, Workload workload, LongSupplier ownFloor) {
         freshness = new Freshness(ownFloor);
         this.loop = loop;
         this.backoff = new Backoff(loop);
         this.directory = directory;
         this.progressListener = settings.progressListener;
-        this.streamIds = streamIds;
+        this.team = team;
+        this.workload = workload;
         this.ownCause = settings.ownCause();
-        this.results = new Results(loop, freshness, this::onServed);
+        this.results = new Results(loop, freshness, workload, query -> query.keeper == this, this::onServed);
         this.standings = new Standings(loop, streams, this::evacuate);
         this.placement = new Placement(loop, this, streams, standings);
     }
 
-    /** Any thread may call this, {@link #drop}, {@link #replace} and {@link #close}. */
-    public KeptQuery watch(String name, Query query, boolean moves, WatchListener listener) {
-        var standing = new KeptQuery(this, name, query, moves, listener);
+    /** Any thread may call this, and what {@link Watchers} and {@link KeptQuery} use. */
+    void watch(KeptQuery standing, Query query) {
         synchronized (inbox) {
+            queryCount.incrementAndGet();
             if (closed) {
+                drop(standing);
                 throw Failure.closed();
             }
-            KeptQuery replaced = byName.get(name);
-            if (replaced != null) {
-                drop(replaced);
-            }
-            byName.put(name, standing);
             if (!rejects(standing, query)) {
                 changed(standing);
             }
         }
+    }
+
+    /** Opens its streams before it has any query. */
+    void start() {
+        loop.execute(this::wake);
+    }
+
+    int queryCount() {
+        return queryCount.get();
+    }
+
+    Standing standing() {
         return standing;
     }
 
@@ -138,24 +193,31 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     public boolean rejects(KeptQuery standing, Query query) {
         String fault = Inputs.isText(standing.name()) ? Inputs.faultOf(query) : Inputs.LONE_SURROGATE;
         if (fault != null) {
-            loop.execute(() -> fail(standing, Failure.invalid(fault)));
+            failSoon(standing, Failure.invalid(fault));
         }
         return fault != null;
     }
 
     @Override
-    public void drop(KeptQuery query) {
+    public boolean drop(KeptQuery query) {
         synchronized (inbox) {
-            query.shown.closed = true;
-            if (byName.remove(query.name(), query)) {
+            if (query.keeper == this && !query.shown.closed) {
+                query.shown.closed = true;
+                queryCount.decrementAndGet();
                 changed(query);
+                // Last, so that the gateway hears of this end before the start of a query with the same name.
+                team.forget(query);
             }
+            return query.keeper == this;
         }
     }
 
     @Override
-    public void replace(KeptQuery query, long version, byte[] request, boolean area) {
+    public boolean replace(KeptQuery query, long version, byte[] request, boolean area) {
         synchronized (inbox) {
+            if (query.keeper != this) {
+                return false;
+            }
             // In place if it fits, as after a move: a young array in an old query lengthens the collector's next pause.
             if (request.length == query.request.length) {
                 System.arraycopy(request, 0, query.request, 0, request.length);
@@ -165,6 +227,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
             query.askedVersion = version;
             query.askedArea = area;
             changed(query);
+            return true;
         }
     }
 
@@ -192,7 +255,6 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
 
     private void changed(KeptQuery query) {
         synchronized (inbox) {
-            queryCount = byName.size();
             if (!query.inInbox && !closed) {
                 query.inInbox = true;
                 inbox.add(query);
@@ -204,21 +266,29 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         }
     }
 
-    public void close() {
+    void refuseMore() {
         synchronized (inbox) {
             closed = true;
-            List.copyOf(byName.values()).forEach(this::drop);
-            queryCount = 0;
         }
+    }
+
+    void shutDown() {
         loop.shutDown(() -> List.copyOf(streams).forEach(stream -> stream.end(Status.OK)));
     }
 
     @Override
     public void fail(KeptQuery query, StarlingException error) {
-        if (!query.shown.closed) {
+        if (query.keeper != this) {
+            query.keeper.failSoon(query, error);
+        } else if (!query.shown.closed) {
             drop(query);
-            Loop.guarded(() -> query.shown.listener.onError(query, error));
+            workload.listen(() -> query.shown.listener.onError(query, error));
         }
+    }
+
+    @Override
+    public void failSoon(KeptQuery query, StarlingException error) {
+        loop.execute(() -> fail(query, error));
     }
 
     @Override
@@ -273,6 +343,11 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     }
 
     @Override
+    public void onFrame(long beganNanos) {
+        workload.workedSince(beganNanos);
+    }
+
+    @Override
     public boolean isMonitored() {
         return progressListener != null;
     }
@@ -280,7 +355,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     @Override
     public void report(StreamProgress progress) {
         if (progressListener != null) {
-            Loop.guarded(() -> progressListener.accept(progress));
+            workload.listen(() -> progressListener.accept(progress));
         }
     }
 
@@ -312,14 +387,16 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     }
 
     private void wake() {
+        long now = loop.now();
         takeIn();
         if (!ticking) {
             ticking = true;
             loop.startTicking(Loop.TICK_NANOS, this::tick);
-            openStreams(loop.now());
+            openStreams(now);
         }
-        placement.placeHomeless(directory.addresses(), queryCount, loop.now());
+        placement.placeHomeless(directory.addresses(), queryCount(), now);
         streams.forEach(WatchStream::flush);
+        workload.workedSince(now);
     }
 
     private void takeIn() {
@@ -343,6 +420,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
                 stream.update(query);
             } else if (!query.admitted) {
                 query.admitted = true;
+                results.takeOver(query);
                 placement.add(query);
             }
         }
@@ -356,14 +434,14 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         if (directory.conflict() != null) {
             failUnplaced(directory.notCallable());
         }
-        standings.review(queryCount);
+        standings.review(queryCount());
         for (WatchStream stream : List.copyOf(streams)) {
             if (stream.queries.isEmpty() && !stream.isWanted(wanted)) {
                 stream.end(Status.OK);
             }
         }
         openStreams(now);
-        placement.placeHomeless(wanted, queryCount, now);
+        placement.placeHomeless(wanted, queryCount(), now);
         placement.balance(wanted, now);
         ticks++;
         for (WatchStream stream : streams) {
@@ -374,11 +452,71 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
         }
         List.copyOf(streams).forEach(WatchStream::tick);
         results.tick();
+        owesResults = placement.owesResults();
+        relieve(now);
+        workload.workedSince(now);
+        Workload.Shares shares = workload.endWindow();
+        if (shares != null) {
+            publish(shares, loop.now());
+            relief = team.review(this, relief != null);
+            relieved = 0;
+        }
+    }
+
+    private void publish(Workload.Shares shares, long now) {
+        List<WatchMetrics.Stream> lags = streams.stream()
+                .map(stream -> new WatchMetrics.Stream(
+                        stream.id(),
+                        Addresses.serverOf(stream.gateway),
+                        stream.queries.size(),
+                        Duration.ofNanos(stream.pings.lagNanos(now))))
+                .toList();
+        standing = new Standing(
+                new WatchMetrics(queryCount(), shares.busy(), shares.inListeners(), lags),
+                Math.min(shares.busy(), standing.metrics.busy()),
+                streams.stream().anyMatch(stream -> stream.isFresh(now)));
+    }
+
+    /** Passes some queries to another watcher. Their listeners have heard all that this one has to tell. */
+    private void relieve(long now) {
+        long due = Math.min(MOST_MOVES_AT_ONCE, (now - relievedNanos) / NANOS_PER_MOVE);
+        relievedNanos = now;
+        if (relief == null || !relief.taker.standing.takesQueries || relief.taker.owesResults) {
+            return;
+        }
+        Watcher taker = relief.taker;
+        synchronized (taker.resultLock) {
+            taker.freshness.onStaleBefore(freshness.staleBefore(), taker.loop.now());
+        }
+        for (KeptQuery query : placement.movable((int) Math.min(due, relief.queries - relieved))) {
+            if (giveUp(query, taker)) {
+                relieved++;
+                taker.queryCount.incrementAndGet();
+                taker.changed(query);
+            }
+        }
+    }
+
+    private boolean giveUp(KeptQuery query, Watcher taker) {
+        synchronized (inbox) {
+            if (query.inInbox || query.shown.closed || query.askedVersion != query.shownVersion) {
+                return false;
+            }
+            synchronized (resultLock) {
+                ((WatchStream) query.registration.stream()).release(query);
+                query.graceUntilNanos += taker.loop.now() - loop.now();
+                query.listedAsFrozen = false;
+                query.admitted = false;
+                query.keeper = taker;
+            }
+            queryCount.decrementAndGet();
+            return true;
+        }
     }
 
     @Override
     public int streamsPerGateway() {
-        return streamsPerGateway(queryCount);
+        return streamsPerGateway(team.plannedQueries(this));
     }
 
     private int streamsPerGateway(int queries) {
@@ -387,18 +525,18 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
 
     private void openStreams(long now) {
         List<String> wanted = directory.addresses();
-        int queries = queryCount;
+        int queries = team.plannedQueries(this);
         Map<String, Integer> byPlace = new HashMap<>();
         for (WatchStream stream : streams) {
             // Only once half of the queries have gone, so that a count that wavers moves none.
-            stream.surplus = byPlace.merge(stream.place, 1, Integer::sum) > streamsPerGateway(2 * queries);
+            stream.surplus = queries == Team.RETIRED || byPlace.merge(stream.place, 1, Integer::sum) > streamsPerGateway(2 * queries);
         }
         long useful = streams.stream()
                 .filter(stream -> stream.isWanted(wanted)
                         && !placement.rejects.full.holds(stream.place)
                         && (stream.isFresh(now) || now - stream.openedNanos < Freshness.NANOS))
                 .count();
-        long missing = queries == 0 ? 0 : LEAST_STREAMS + queries / QUERIES_PER_EXTRA_STREAM - useful;
+        long missing = queries <= 0 ? 0 : LEAST_STREAMS + queries / QUERIES_PER_EXTRA_STREAM - useful;
         for (String gateway : wanted) {
             long open = streams.stream().filter(stream -> stream.gateway.equals(gateway)).count();
             for (; open < streamsPerGateway(queries) && missing > 0 && backoff.allows(gateway, now); open++) {
@@ -409,7 +547,7 @@ public final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Place
     }
 
     private void open(String gateway, String place) {
-        var stream = new WatchStream(loop, this, freshness, results, streamIds.getAsInt(), gateway, place);
+        var stream = new WatchStream(loop, this, freshness, results, team.nextStreamId(), gateway, place);
         streams.add(stream);
         stream.start();
         stream.ping();

@@ -1,6 +1,6 @@
 /**
  * Keeps standing queries on streams to good gateways, and their results whole and judged for freshness. Start at
- * {@code Watcher}. Uses {@code gateways}.
+ * {@code Watchers}. Uses {@code gateways}.
  */
 @NullMarked
 package io.starling.client.internal.watches;
