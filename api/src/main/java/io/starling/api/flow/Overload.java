@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
 public final class Overload {
     private static final long LONGEST_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A backlog that shrinks fast enough to be gone so long after its peak is kept. To make refusals good takes as long. */
+    private static final long LONGEST_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     /** A queue that is kept short runs empty now and then, which does not end the overload. */
     private static final long LONGEST_LULL_NANOS = LONGEST_BACKLOG_NANOS / 4;
 
@@ -17,6 +20,9 @@ public final class Overload {
     private long sinceNanos;
     private boolean hasLasted;
     private long lastedNanos;
+    private long peakWaitNanos;
+    private long peakNanos;
+    private boolean drains;
 
     /** @param usualWaitNanos what the queue is cut down to, which must be enough to keep its receiver busy */
     public Overload(long usualWaitNanos) {
@@ -28,11 +34,17 @@ public final class Overload {
         hasLasted = lasts(nowNanos) || (hasLasted && nowNanos - lastedNanos < LONGEST_LULL_NANOS);
         lastedNanos = lasts(nowNanos) ? nowNanos : lastedNanos;
         sinceNanos = backlogged || hasLasted ? sinceNanos : nowNanos - waitNanos;
+        if (!backlogged || waitNanos >= peakWaitNanos) {
+            peakWaitNanos = waitNanos;
+            peakNanos = nowNanos;
+        }
         backlogged = waitNanos > usualWaitNanos / 2;
+        double dueNanos = peakWaitNanos * (1 - (double) (nowNanos - peakNanos) / LONGEST_DRAIN_NANOS);
+        drains = !hasLasted && waitNanos < Math.min(peakWaitNanos, dueNanos + usualWaitNanos);
     }
 
     public boolean lasts(long nowNanos) {
-        return backlogged && nowNanos - sinceNanos >= LONGEST_BACKLOG_NANOS;
+        return backlogged && !drains && nowNanos - sinceNanos >= LONGEST_BACKLOG_NANOS;
     }
 
     public boolean givesUp(long waitNanos, long nowNanos) {
