@@ -142,7 +142,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.starling.write([ban])
         self.assertFalse(await self.is_stale())
 
-    @unittest.expectedFailure  # late-9: only a node could tell, and this client asks none.
+    @unittest.expectedFailure  # late-9: only a node could tell, and one at level 6 cannot be asked.
     async def test_a_write_that_is_given_up_stops_counting_when_another_sender_makes_it_good(self):
         self.starling._nodes.retry_for, self.snapshot = 0, 9
         await self.starling.write([report("unheard")])

@@ -16,7 +16,7 @@ class CreditTest(unittest.IsolatedAsyncioTestCase):
     async def held_of_six(self, credit):
         """How many of six full requests at once are held back, after a first whose reply had these headers."""
         async def serve(request):
-            if request.path in ("/readyz", "/v1/waiting"):
+            if request.path in ("/readyz", "/v1/waiting", "/v1/waiting/writes"):
                 return web.Response(headers={"Starling-Cluster": "c1"})
             await request.read()
             held.append("Starling-Held" in request.headers)

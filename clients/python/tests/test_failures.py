@@ -79,7 +79,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_each_attempt_has_the_clusters_time_and_longer_to_arrive(self):
         async def serve(request):
-            if request.path in ("/readyz", "/v1/waiting"):
+            if request.path in ("/readyz", "/v1/waiting", "/v1/waiting/writes"):
                 return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
             stamps.append([round(int(request.headers[f"Starling-{name}"]), -1) for name in ("Sent", "Deadline")])
             dialed.add(request.headers["Starling-Dialed"])

@@ -23,7 +23,7 @@ class IdentityTest(unittest.IsolatedAsyncioTestCase):
     async def serve(self, request):
         node, path = request.match_info["node"], request.match_info["path"]
         cluster = self.clusters[node]
-        if cluster is None or path == "v1/waiting":
+        if cluster is None or path.startswith("v1/waiting"):
             return web.Response(status=502)
         if path == "readyz" or request.headers.get("Starling-Cluster", cluster) != cluster:
             return web.Response(status=200 if path == "readyz" else 503, headers={"Starling-Cluster": cluster})

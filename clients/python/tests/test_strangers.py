@@ -23,7 +23,7 @@ class StrangersTest(unittest.IsolatedAsyncioTestCase):
     async def serve(self, request):
         """A server that has no reply left in its list is a node, of the kind that names its cluster only in /readyz."""
         node, path = request.match_info["node"], request.match_info["path"]
-        if path in ("readyz", "v1/waiting"):
+        if path in ("readyz", "v1/waiting", "v1/waiting/writes"):
             return web.Response(headers=OURS)
         self.asked.append(node)
         if self.replies[node]:

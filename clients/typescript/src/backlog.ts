@@ -1,6 +1,9 @@
-// The live writes that have no outcome yet. The cluster cannot see those, so it is told the age of the oldest.
+// The live writes that have no outcome yet. The cluster is told those, or else the age of the oldest.
 import { randomInt } from 'node:crypto';
 import type { Address } from './addresses.js';
+import type { Encoded } from './json.js';
+import type { StaleCause } from './messages.js';
+import { DUE_MS, Names, isNamed, type Wait } from './names.js';
 import type { Route } from './route.js';
 import { Visit } from './visit.js';
 
@@ -22,42 +25,65 @@ export class Backlog {
   readonly #route: Route;
   readonly #sender = randomInt(1, 2 ** 48);
   /** By when they were first tried. */
-  readonly #counts = new Map<number, number>();
+  readonly #waits = new Map<number, Set<Wait>>();
+  readonly #names: Names;
   readonly #visits = new Map<Address, Visit[]>();
   #ticks = 0;
   #told: Address[] = [];
   #lateSnapshot = 0;
+  #unsureUntil = -Infinity;
   #timer: NodeJS.Timeout | undefined;
 
   constructor(route: Route) {
     this.#route = route;
+    this.#names = new Names(route, (givenUp, waitedMs) => {
+      if (waitedMs >= FRESH_MS) this.#unsureUntil = performance.now() + FRESH_MS; // Pongs may have passed them.
+      for (const wait of givenUp) this.remove(wait); // The node counts it from now on.
+    });
   }
 
   /** Times must not decrease from one call to the next. */
-  add(triedAt: number): void {
-    this.#counts.set(triedAt, (this.#counts.get(triedAt) ?? 0) + 1);
+  add(write: Encoded, triedAt: number): Wait {
+    const wait = { write, triedAt, offeredAt: -Infinity, namedAt: -Infinity };
+    this.#waits.set(triedAt, (this.#waits.get(triedAt) ?? new Set<Wait>()).add(wait));
+    this.#names.onWrite();
     this.#timer ??= setInterval(() => this.#tick(), TELL_EVERY_MS).unref();
+    return wait;
   }
 
   /** Takes the snapshot of its outcome, if it has one. */
-  remove(triedAt: number, snapshot = 0): void {
-    const left = this.#counts.get(triedAt)! - 1;
-    if (left > 0) this.#counts.set(triedAt, left);
-    else this.#counts.delete(triedAt);
-    if (snapshot > this.#lateSnapshot && performance.now() - triedAt >= FRESH_MS) this.#lateSnapshot = snapshot;
+  remove(wait: Wait, snapshot = 0): void {
+    const [alike, now] = [this.#waits.get(wait.triedAt), performance.now()];
+    if (!alike?.delete(wait)) return;
+    if (alike.size === 0) this.#waits.delete(wait.triedAt);
+    const wasLate = now - wait.triedAt >= FRESH_MS && !isNamed(wait, now);
+    if (wasLate) this.#lateSnapshot = Math.max(this.#lateSnapshot, snapshot);
   }
 
   /** From then on, this snapshot may lack a write that is late. */
   freshUntil(snapshot: number): number {
-    return snapshot < this.#lateSnapshot ? -Infinity : this.#since + FRESH_MS;
+    return snapshot < this.#lateSnapshot || performance.now() < this.#unsureUntil ? -Infinity : this.#since + FRESH_MS;
   }
 
+  /** Why this snapshot is stale, if it is. Takes what the node has said. */
+  cause(snapshot: number, given: StaleCause | undefined): StaleCause {
+    const { name } = this.#route;
+    if (given || performance.now() < this.freshUntil(snapshot)) return given ?? { cause: 'late' };
+    return name ? { cause: 'write', sender: name } : { cause: 'write' };
+  }
+
+  /** When the oldest write without a name was first tried. */
   get #since(): number {
-    const [oldest = Infinity] = this.#counts.keys();
-    return oldest;
+    const now = performance.now();
+    for (const [triedAt, alike] of this.#waits) {
+      for (const wait of alike) if (!isNamed(wait, now)) return triedAt;
+    }
+    return Infinity;
   }
 
   #tick(): void {
+    const dueAt = performance.now() - DUE_MS;
+    this.#names.offer([...this.#waits].filter(([triedAt]) => triedAt <= dueAt).map(([, alike]) => alike));
     const ageMs = performance.now() - this.#since;
     const isDue = ageMs >= WORTH_TELLING_MS && !this.#route.identity.conflict;
     const rounds = isDue ? Math.floor(Math.min(ageMs, FRESH_MS) / WORTH_TELLING_MS) : 0;
@@ -71,7 +97,7 @@ export class Backlog {
       }
     }
     this.#told = listeners;
-    if (ageMs === -Infinity) {
+    if (this.#waits.size === 0) {
       clearInterval(this.#timer);
       this.#timer = undefined;
       for (const visit of [...this.#visits.values()].flat()) visit.finish();

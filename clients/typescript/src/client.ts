@@ -22,6 +22,8 @@ export interface Options {
   token?: string;
   /** Where it works. A token that names its space needs none, and only an admin's allows another. */
   space?: string;
+  /** What operators see as the caller of its queries, and others as the sender of its late writes. */
+  name?: string;
   /** The silence after which a request or the stream goes to the next server. Default: 1000. */
   patienceMs?: number;
   /** For how long a call starts new attempts. Default: 10000. */
@@ -37,8 +39,8 @@ export class Starling {
 
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
   constructor(servers: readonly string[], options: Options = {}) {
-    const { clusterId, token, space, patienceMs = 1000, retryForMs = 10_000 } = options;
-    this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs, space), patienceMs, retryForMs);
+    const { clusterId, token, space, name, patienceMs = 1000, retryForMs = 10_000 } = options;
+    this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs, space, name), patienceMs, retryForMs);
     this.#backlog = new Backlog(this.#nodes.route);
     this.#stream = new Stream(this.#nodes, this.#backlog);
     this.#turns = new Turns(this.#settle.bind(this), this.#backlog);
@@ -94,9 +96,12 @@ export class Starling {
     return toMember(sent, snapshot);
   }
 
-  /** Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks. */
-  watch(query: Query, { moves = false } = {}): Watch {
-    return this.#stream.watch(query, moves);
+  /**
+   * Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks.
+   * Operators see it under its `name`, to which the client adds a number, so several may have the same.
+   */
+  watch(query: Query, { moves = false, name = '' } = {}): Watch {
+    return this.#stream.watch(query, moves, name);
   }
 
   /** Puts and deletes stored fences, and gives each outcome after any retries. */
@@ -168,10 +173,18 @@ export class Starling {
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
   }
 
-  #toResult({ snapshot, stale, objects = [], count, map, offRoad }: SentResult): Result {
+  #toResult({ snapshot, stale, staleBecause, objects = [], count, map, offRoad }: SentResult): Result {
     const members = objects.map((sent) => toMember(sent, snapshot));
     stale ||= performance.now() >= this.#backlog.freshUntil(snapshot);
-    return { snapshot, stale, objects: members, count: count ?? members.length, ...(map && { map }), ...(offRoad && { offRoad }) };
+    const result = {
+      snapshot,
+      stale,
+      objects: members,
+      count: count ?? members.length,
+      ...(map && { map }),
+      ...(offRoad && { offRoad }),
+    };
+    return stale ? { ...result, staleBecause: this.#backlog.cause(snapshot, staleBecause) } : result;
   }
 
   async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry): Promise<WriteResult[]> {

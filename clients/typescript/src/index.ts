@@ -2,6 +2,19 @@
 export { Starling, type Options } from './client.js';
 export type { Events, Fence, FenceEvent, FenceOp, FenceResult } from './fences.js';
 export { StarlingError } from './messages.js';
-export type { Counter, Filter, Mark, Member, Query, Remove, Result, Road, Update, Write, WriteResult } from './messages.js';
+export type {
+  Counter,
+  Filter,
+  Mark,
+  Member,
+  Query,
+  Remove,
+  Result,
+  Road,
+  StaleCause,
+  Update,
+  Write,
+  WriteResult,
+} from './messages.js';
 export type { Space, SpaceLimits } from './spaces.js';
 export type { Watch } from './watch.js';

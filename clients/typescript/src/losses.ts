@@ -2,6 +2,7 @@
 import type { Backlog } from './backlog.js';
 import { parse, type Encoded } from './json.js';
 import type { Counter, Write } from './messages.js';
+import type { Wait } from './names.js';
 
 /** As long as a node counts a write that nobody tries again. */
 const LAPSE_MS = 10_000;
@@ -14,10 +15,10 @@ interface Effects {
 
 interface Loss extends Effects {
   readonly id: string;
-  readonly triedAt: number;
+  readonly wait: Wait;
 }
 
-/** Takes each out of the backlog when later writes have made it good, or it lapses. */
+/** Takes each out of the backlog when later writes have made it good, or it lapses. A node may take it over before. */
 export class Losses {
   readonly #backlog: Backlog;
   readonly #byObject = new Map<string, Set<Loss>>();
@@ -26,8 +27,9 @@ export class Losses {
     this.#backlog = backlog;
   }
 
-  add(write: Encoded, triedAt: number): void {
-    const loss = { ...effectsOf(write), id: write.id, triedAt };
+  add(wait: Wait): void {
+    wait.givenUpAt = performance.now();
+    const loss = { ...effectsOf(wait.write), id: wait.write.id, wait };
     this.#byObject.set(loss.id, (this.#byObject.get(loss.id) ?? new Set<Loss>()).add(loss));
     setTimeout(() => this.#end(loss, 0), LAPSE_MS).unref();
   }
@@ -48,7 +50,7 @@ export class Losses {
     const losses = this.#byObject.get(loss.id);
     if (!losses?.delete(loss)) return;
     if (losses.size === 0) this.#byObject.delete(loss.id);
-    this.#backlog.remove(loss.triedAt, snapshot);
+    this.#backlog.remove(loss.wait, snapshot);
   }
 }
 

@@ -117,6 +117,13 @@ export interface Member {
   markFields?: string[];
 }
 
+export interface StaleCause {
+  /** The causes include write, source, late, costly and cutOff. */
+  readonly cause: string;
+  readonly sender?: string;
+  readonly id?: string;
+}
+
 /** Exact for its snapshot. If stale, that may be over 500 ms behind. A query for a count has no objects. */
 export interface Result {
   readonly snapshot: number;
@@ -127,6 +134,8 @@ export interface Result {
   readonly map?: string;
   /** Its place is too far from any road to have objects. */
   readonly offRoad?: true;
+  /** Set if it is stale. */
+  readonly staleBecause?: StaleCause;
 }
 
 export type SentMember = Omit<Member, 'fixTime'> & { ageMs: number };
@@ -134,6 +143,7 @@ export type SentMember = Omit<Member, 'fixTime'> & { ageMs: number };
 export interface SentResult {
   snapshot: number;
   stale: boolean;
+  staleBecause?: StaleCause;
   objects?: SentMember[];
   entered?: SentMember[];
   moved?: SentMember[];

@@ -18,6 +18,7 @@ export class Route {
   readonly addresses: Addresses;
   readonly identity: Identity;
   readonly clock = new ClusterClock();
+  readonly name: string | undefined;
   readonly #credentials: Record<string, string>;
   #patienceMs: number;
   #visit: Visit | undefined;
@@ -32,6 +33,7 @@ export class Route {
     token: string | undefined,
     patienceMs: number,
     space?: string,
+    name?: string,
   ) {
     this.addresses = new Addresses(servers);
     this.identity = new Identity(clusterId);
@@ -39,6 +41,13 @@ export class Route {
       new Headers(token?.trim() ? { Authorization: `Bearer ${token.trim()}` } : {}),
     );
     if (space !== undefined) this.#credentials['starling-space'] = space;
+    if (name !== undefined) {
+      if (!/^[ -~]{1,64}$/.test(name) || name !== name.trim()) {
+        throw new TypeError("A client's name has 1 to 64 printable ASCII characters, and no blank at either end.");
+      }
+      this.#credentials['starling-client'] = name;
+    }
+    this.name = name;
     this.#patienceMs = patienceMs;
   }
 

@@ -5,7 +5,7 @@ import WebSocket from 'ws';
 import type { Address } from './addresses.js';
 import { FRESH_MS, type Backlog } from './backlog.js';
 import { parseBytes } from './json.js';
-import type { Query, SentResult } from './messages.js';
+import type { Query, SentResult, StaleCause } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, type Nodes } from './nodes.js';
 import type { Visit } from './visit.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
@@ -20,7 +20,14 @@ const LEAST_TRIES_FOR_ROOM = 3;
 /** In search of room for a watch, it goes round the servers once in this time. */
 const SEARCH_MS = 30_000;
 
-type ProgressLine = { progress: number; stale: boolean; except: string[]; everywhere?: true; pong?: number };
+type ProgressLine = {
+  progress: number;
+  stale: boolean;
+  except: string[];
+  everywhere?: true;
+  pong?: number;
+  staleBecause?: StaleCause;
+};
 type QueryLine = { query: string; version?: number } & (
   SentResult | { error: string; noRoom?: true } | { accepted: true }
 );
@@ -55,9 +62,10 @@ export class Stream {
     this.#patienceMs = nodes.patienceMs;
   }
 
-  watch(query: Query, moves: boolean): Watch {
+  watch(query: Query, moves: boolean, name = ''): Watch {
     const closings = this.#closings;
-    const state = new WatchState(String(++this.#names), moves, (changed) => {
+    const cause = this.#backlog.cause.bind(this.#backlog);
+    const state = new WatchState(`${name && `${name}#`}${++this.#names}`, moves, cause, (changed) => {
       changed.closed ||= this.#closings > closings; // It may have been resting when the client was closed.
       this.#publish(changed);
     });
@@ -203,7 +211,12 @@ export class Stream {
   #onProgress(line: ProgressLine): boolean {
     const sentAt = line.stale ? -Infinity : (this.#pingTimes.get(line.pong ?? 0) ?? -Infinity);
     const freshUntil = Math.min(sentAt + FRESH_MS, this.#backlog.freshUntil(line.progress));
-    this.#progress = { snapshot: line.progress, freshUntil, lagging: new Set(line.except) };
+    this.#progress = {
+      snapshot: line.progress,
+      freshUntil,
+      lagging: new Set(line.except),
+      staleBecause: line.staleBecause,
+    };
     for (const state of this.#watches.values()) state.onProgress(this.#progress);
     const fresh = performance.now() < sentAt + FRESH_MS;
     if (fresh && this.#awaited.size === 0) this.#noRoomTimes = [];

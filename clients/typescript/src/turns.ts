@@ -3,6 +3,7 @@ import type { Backlog } from './backlog.js';
 import { encode, faultOf, type Encoded } from './json.js';
 import { Losses } from './losses.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
+import type { Wait } from './names.js';
 import { requests } from './order.js';
 
 const LIVE_PATH = '/v1/write';
@@ -24,8 +25,8 @@ interface Entry {
   isTaken: boolean;
   isSkippedForRoom?: true;
   result?: WriteResult;
-  /** From when it counts in the backlog, if it does. */
-  triedAt?: number | undefined;
+  /** As it counts in the backlog, if it does. */
+  wait?: Wait | undefined;
   /** The next write to its object. */
   next?: Entry;
   settle(result: WriteResult): void;
@@ -137,23 +138,23 @@ export class Turns {
 
   #count(entry: Entry, now: number): void {
     const counts = entry.call.path === LIVE_PATH && !this.#withoutRoom.has(entry.id) && !findsNoRoom(entry);
-    if (counts && entry.triedAt === undefined) {
-      this.#backlog.add((entry.triedAt = now));
-    } else if (!counts && entry.triedAt !== undefined) {
-      this.#backlog.remove(entry.triedAt);
-      entry.triedAt = undefined;
+    if (counts && entry.wait === undefined) {
+      entry.wait = this.#backlog.add(entry.write, now);
+    } else if (!counts && entry.wait !== undefined) {
+      this.#backlog.remove(entry.wait);
+      entry.wait = undefined;
     }
   }
 
   /** Returns the writes whose turn has come. */
   #finish(entry: Entry): Entry[] {
     if (this.#withoutRoom.has(entry.id)) this.#setRoom(entry, true);
-    const { call, id, next, triedAt, result } = entry;
+    const { call, id, next, wait, result } = entry;
     const isGivenUp = result ? hasFailed(entry) : !call.hasThrown;
     if (result?.snapshot && !isGivenUp) this.#losses.onSettled(entry.write, result.snapshot);
-    if (triedAt !== undefined) {
-      if (isGivenUp) this.#losses.add(entry.write, triedAt);
-      else this.#backlog.remove(triedAt, result?.snapshot);
+    if (wait !== undefined) {
+      if (isGivenUp) this.#losses.add(wait);
+      else this.#backlog.remove(wait, result?.snapshot);
     }
     if (--call.openWrites === 0) call.resolve();
     if (!next) this.#last.delete(id);

@@ -1,6 +1,6 @@
 // One standing query: its members, and whether they are fresh.
 import { StarlingError, toMember } from './messages.js';
-import type { Member, Query, Result, SentResult } from './messages.js';
+import type { Member, Query, Result, SentResult, StaleCause } from './messages.js';
 
 const MOST_LINE_BYTES = 16 << 20;
 /** A watch whose last loop has ended rests, unless it is used again within this time. */
@@ -11,7 +11,11 @@ export interface Progress {
   snapshot: number;
   freshUntil: number;
   lagging: ReadonlySet<string>;
+  staleBecause?: StaleCause | undefined;
 }
+
+/** Says why a snapshot is stale, given what the node has said. */
+type Cause = (snapshot: number, given: StaleCause | undefined) => StaleCause;
 
 /**
  * A standing query, which outlasts the loss of nodes until it is closed.
@@ -38,6 +42,7 @@ export class WatchState implements Watch {
   closed = false;
   resting = false;
   readonly #moves: boolean;
+  readonly #cause: Cause;
   readonly #publish: (state: WatchState) => void;
   readonly #members = new Map<string, Member>();
   readonly #waiters = new Set<() => void>();
@@ -45,13 +50,15 @@ export class WatchState implements Watch {
   #count: number | undefined;
   #snapshot = 0;
   #freshUntil = -Infinity;
+  #staleBecause: StaleCause | undefined;
   #shown: Result | undefined;
   #error: string | undefined;
   #query: Query | undefined;
   #loops = 0;
   #restTimer: NodeJS.Timeout | undefined;
 
-  constructor(name: string, moves: boolean, publish: (state: WatchState) => void) {
+  constructor(name: string, moves: boolean, cause: Cause, publish: (state: WatchState) => void) {
+    this.#cause = cause;
     this.name = name;
     this.#moves = moves;
     this.#publish = publish;
@@ -76,6 +83,9 @@ export class WatchState implements Watch {
       this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length };
     } else if (this.#shown) {
       this.#shown = { ...this.#shown, stale: true };
+    }
+    if (this.#shown?.stale) {
+      this.#shown = { ...this.#shown, staleBecause: this.#cause(this.#shown.snapshot, this.#staleBecause) };
     }
     return this.#shown;
   }
@@ -131,6 +141,7 @@ export class WatchState implements Watch {
   onUnregistered(): void {
     this.#show(); // It stays, though nobody may have read it yet.
     this.answered = false;
+    this.#staleBecause = undefined;
     this.#freshUntil = -Infinity;
     this.#wake();
   }
@@ -144,6 +155,7 @@ export class WatchState implements Watch {
     for (const members of [line.objects, line.entered, line.moved]) {
       for (const sent of members ?? []) this.#members.set(sent.id, toMember(sent, line.snapshot));
     }
+    this.#staleBecause = line.staleBecause;
     if (line.stale) this.#freshUntil = -Infinity;
     else if (!this.answered && line.snapshot >= progress.snapshot) this.#freshUntil = progress.freshUntil;
     this.answered = this.hasRun = true;
@@ -154,6 +166,7 @@ export class WatchState implements Watch {
     if (!this.answered) return;
     const lags = progress.lagging.has(this.name);
     this.#freshUntil = lags ? -Infinity : progress.freshUntil;
+    this.#staleBecause = (lags ? this.#staleBecause : undefined) ?? progress.staleBecause;
     if (!lags) this.#snapshot = Math.max(this.#snapshot, progress.snapshot);
     if (this.#shown?.stale !== false || this.#freshUntil === -Infinity) this.#wake();
   }

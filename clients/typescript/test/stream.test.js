@@ -188,7 +188,7 @@ test('a result that nobody has read stays in a failover', async (context) => {
   });
   const watch = node.starling.watch(SMALL);
   await until(() => node.streams === 2);
-  assert.deepEqual(watch.result, { snapshot: 1, stale: true, objects: [], count: 0 });
+  assert.deepEqual(watch.result, { snapshot: 1, stale: true, objects: [], count: 0, staleBecause: { cause: 'late' } });
 });
 
 test('a watch rests after its loop, and comes back when it is used', async (context) => {

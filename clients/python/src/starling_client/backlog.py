@@ -1,6 +1,5 @@
-"""The live writes that have no outcome yet. The cluster cannot see those, so it is told the age of the oldest."""
+"""The live writes that have no outcome yet. The cluster is told those, or else the age of the oldest."""
 import asyncio
-import collections
 import contextlib
 import itertools
 import math
@@ -11,6 +10,8 @@ from typing import NamedTuple
 import aiohttp
 
 from .addresses import Address
+from .messages import StaleCause, Write
+from .names import DUE_SECONDS, VALID_SECONDS, Names, Wait
 from .route import Route
 from .visit import Visit
 
@@ -37,50 +38,85 @@ class Backlog:
     def __init__(self, route: Route) -> None:
         self._route = route
         self._sender = secrets.randbits(62) + 1
-        self._counts = collections.Counter[float]()  # By when they were first tried.
-        self._oldest: float | None = None
+        self._names = Names(route, self._on_named)
+        self._waits: dict[float, dict[Wait, None]] = {}  # By when they were first tried.
+        # When the oldest without a name was first tried, and until when that holds unless the writes change.
+        self._oldest: tuple[float, float] | None = None
         self._late_snapshot = 0
+        self._unsure_until = -math.inf
         self._teller: asyncio.Task[None] | None = None
 
-    def add(self, tried_at: float) -> None:
-        self._counts[tried_at] += 1
-        if self._oldest is not None:
-            self._oldest = min(self._oldest, tried_at)
+    def add(self, write: Write, tried_at: float) -> Wait:
+        wait = Wait(write, tried_at)
+        self._waits.setdefault(tried_at, {})[wait] = None
+        self._names.on_write()
+        if self._oldest is not None and tried_at < self._oldest[0]:
+            self._oldest = tried_at, self._oldest[1]
         if self._teller is None or (self._teller.done() and not self._teller.cancelled()):
             self._teller = asyncio.create_task(self._keep_telling())
+        return wait
 
-    def remove(self, tried_at: float, snapshot: int = 0) -> None:
+    def remove(self, wait: Wait, snapshot: int = 0) -> None:
         """Takes the snapshot of its outcome, if it has one."""
-        self._counts[tried_at] -= 1
-        if not self._counts[tried_at]:
-            del self._counts[tried_at]
+        if wait not in (alike := self._waits.get(wait.tried_at, {})):
+            return
+        del alike[wait]
+        if not alike:
+            del self._waits[wait.tried_at]
+        if self._oldest is not None and wait.tried_at <= self._oldest[0]:
             self._oldest = None
-        if snapshot > self._late_snapshot and time.monotonic() - tried_at >= FRESH_SECONDS:
+        now = time.monotonic()
+        if snapshot > self._late_snapshot and now - wait.tried_at >= FRESH_SECONDS and not wait.is_named(now):
             self._late_snapshot = snapshot
 
     def fresh_until(self, snapshot: int) -> float:
         """From then on, this snapshot may lack a write that is late."""
-        return -math.inf if snapshot < self._late_snapshot else self._since() + FRESH_SECONDS
+        lacks_one = snapshot < self._late_snapshot or time.monotonic() < self._unsure_until
+        return -math.inf if lacks_one else self._since() + FRESH_SECONDS
+
+    def cause(self, snapshot: int, given: StaleCause | None) -> StaleCause:
+        """Why this snapshot is stale, if it is. Takes what the node has said."""
+        if given is None and time.monotonic() >= self.fresh_until(snapshot):
+            return {"cause": "write", "sender": self._route.name} if self._route.name else {"cause": "write"}
+        return given or {"cause": "late"}
 
     async def close(self) -> None:
         if self._teller is not None:
             self._teller.cancel()
             await asyncio.wait([self._teller])
+        await self._names.close()
 
     def _since(self) -> float:
-        if self._oldest is None:
-            self._oldest = min(self._counts, default=math.inf)
-        return self._oldest
+        now = time.monotonic()
+        if self._oldest is None or now >= self._oldest[1]:
+            since, until = math.inf, math.inf
+            for tried_at, alike in self._waits.items():
+                for wait in alike if tried_at < since else ():
+                    if not wait.is_named(now):
+                        since = tried_at
+                        break
+                    until = min(until, wait.named_at + VALID_SECONDS)
+            self._oldest = since, until
+        return self._oldest[0]
+
+    def _on_named(self, given_up: list[Wait], waited: float) -> None:
+        self._oldest = None
+        if waited >= FRESH_SECONDS:
+            self._unsure_until = time.monotonic() + FRESH_SECONDS  # The pongs so far may have passed them.
+        for wait in given_up:
+            self.remove(wait)  # The node counts it from now on.
 
     async def _keep_telling(self) -> None:
-        while self._since() < math.inf:
+        while self._waits:
             async with contextlib.AsyncExitStack() as ends, asyncio.TaskGroup() as group:
                 visits: dict[Way, Visit] = {}
                 told: set[Way] = set()
                 ticks = 0
                 words: list[asyncio.Task[None]] = []
-                while told or words or self._since() < math.inf:
+                while told or words or self._waits:
                     await asyncio.sleep(TELL_EVERY_SECONDS)
+                    due_at = time.monotonic() - DUE_SECONDS
+                    self._names.offer([alike for tried_at, alike in self._waits.items() if tried_at <= due_at])
                     age = time.monotonic() - self._since()
                     is_due = age >= WORTH_TELLING_SECONDS and not self._route.identity.conflict
                     rounds = int(min(age, FRESH_SECONDS) / WORTH_TELLING_SECONDS) if is_due else 0

@@ -26,14 +26,15 @@ class Starling:
     :param servers: nodes or balancers, each as HOST:PORT or a URL
     :param cluster_id: the only cluster that it may use. Without it, that is the one that it finds at its start
     :param space: where it works. A token that names its space needs none, and only an admin's allows another
+    :param name: what operators see as the caller of its queries, and others as the sender of its late writes
     :param patience: seconds of silence after which a request or the stream goes to the next server
     :param retry_for: seconds for which a call starts new attempts
     """
 
     def __init__(self, *servers: str, cluster_id: str | None = None, token: str | None = None,
                  tls: ssl.SSLContext | None = None, patience: float = 1, retry_for: float = 10,
-                 space: str | None = None) -> None:
-        self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience, space), patience, retry_for)
+                 space: str | None = None, name: str | None = None) -> None:
+        self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience, space, name), patience, retry_for)
         self._backlog = Backlog(self._nodes.route)
         self._stream = Stream(self._nodes, self._backlog)
         self._calls = Calls(Turns(self._nodes, self._backlog).queue)
@@ -98,9 +99,12 @@ class Starling:
         answer = await self._read(f"/v1/objects/{quote(id, safe='')}{'?absent=true' if absent else ''}", None)
         return None if answer is None else to_member(answer, answer.pop("snapshot"))
 
-    def watch(self, query: Query, *, moves: bool = False) -> Watch:
-        """Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks."""
-        return self._stream.watch(query, moves)
+    def watch(self, query: Query, *, moves: bool = False, name: str | None = None) -> Watch:
+        """Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks.
+
+        :param name: what operators see it as. The client adds a number, so several may have the same
+        """
+        return self._stream.watch(query, moves, name)
 
     @copies_arguments
     async def change_fences(self, ops: Iterable[FenceOp]) -> list[FenceResult]:
@@ -157,8 +161,9 @@ class Starling:
     def _to_result(self, answer: Any) -> Result:
         objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
         stale = answer["stale"] or time.monotonic() >= self._backlog.fresh_until(answer["snapshot"])
+        cause = self._backlog.cause(answer["snapshot"], answer.get("staleBecause")) if stale else None
         return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)),
-                      map=answer.get("map"), off_road=answer.get("offRoad", False))
+                      map=answer.get("map"), off_road=answer.get("offRoad", False), stale_because=cause)
 
 
 def only_valid(results: list[WriteResult]) -> WriteResult:

@@ -2,11 +2,13 @@
 import asyncio
 import json
 import math
+import time
 from dataclasses import dataclass
 from typing import Any, Mapping
 
 from .backlog import Backlog
 from .messages import Write
+from .names import Wait
 from .order import object_of
 
 # As long as a node counts a write that nobody tries again.
@@ -18,18 +20,19 @@ class Loss:
     id: str
     version: tuple[float, ...]
     missing: set[str]
-    tried_at: float
+    wait: Wait
 
 
 class Losses:
-    """Takes each out of the backlog when later writes have made it good, or it lapses."""
+    """Takes each out of the backlog when later writes have made it good, or it lapses, unless a node took it over."""
 
     def __init__(self, backlog: Backlog) -> None:
         self._backlog = backlog
         self._by_object: dict[str, set[Loss]] = {}
 
-    def add(self, write: Write, tried_at: float) -> None:
-        loss = Loss(object_of(write), version_of(write), effects_of(write), tried_at)
+    def add(self, wait: Wait) -> None:
+        wait.given_up_at = time.monotonic()
+        loss = Loss(object_of(wait.write), version_of(wait.write), effects_of(wait.write), wait)
         self._by_object.setdefault(loss.id, set()).add(loss)
         asyncio.get_running_loop().call_later(LAPSE_SECONDS, self._end, loss, 0)
 
@@ -45,7 +48,7 @@ class Losses:
             losses.remove(loss)
             if not losses:
                 del self._by_object[loss.id]
-            self._backlog.remove(loss.tried_at, snapshot)
+            self._backlog.remove(loss.wait, snapshot)
 
 
 def version_of(write: Mapping[str, Any]) -> tuple[float, ...]:

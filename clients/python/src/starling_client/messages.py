@@ -1,7 +1,7 @@
 """What goes to a node and what comes back. docs/openapi.yaml gives each field's meaning."""
 import json
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, Mapping, NotRequired, Required, Sequence, TypedDict, cast
 
 UNSETTLED = ("refused", "unknown")
@@ -137,6 +137,13 @@ class Member(TypedDict):
     markFields: NotRequired[list[str]]
 
 
+class StaleCause(TypedDict):
+    """The causes include write, source, late, costly and cutOff."""
+    cause: str
+    sender: NotRequired[str]
+    id: NotRequired[str]
+
+
 @dataclass(frozen=True)
 class Result:
     """Exact for its snapshot. If stale, that may be over 500 ms behind. A query for a count has no objects."""
@@ -148,6 +155,8 @@ class Result:
     """For a query by road, the hash of the map that it is exact for."""
     off_road: bool = False
     """Its place is too far from any road to have objects."""
+    stale_because: StaleCause | None = field(default=None, compare=False)
+    """Set if it is stale."""
 
 
 def to_line(write: Write) -> str:

@@ -27,7 +27,7 @@ class Route:
     """Asks all addresses for their cluster at the start. Then it keeps to one until that fails."""
 
     def __init__(self, servers: Sequence[str], cluster_id: str | None, token: str | None, tls: ssl.SSLContext | None,
-                 patience: float, space: str | None = None) -> None:
+                 patience: float, space: str | None = None, name: str | None = None) -> None:
         if not servers:
             raise ValueError("Give at least one server, as HOST:PORT or a URL.")
         scheme = "https" if tls else "http"
@@ -35,11 +35,16 @@ class Route:
             [each.rstrip("/") if "://" in each else f"{scheme}://{each}" for each in map(str.strip, servers)])
         self.identity = Identity(cluster_id)
         self.clock = ClusterClock()
+        self.name = name
         if not re.fullmatch("[ -~]*", token := (token or "").strip()):
             raise ValueError("A token is one line of printable ASCII.")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         if space is not None:
             self._headers["Starling-Space"] = space
+        if name is not None:
+            if not re.fullmatch("[ -~]{1,64}", name) or name != name.strip():
+                raise ValueError("A client's name has 1 to 64 printable ASCII characters, and no blank at either end.")
+            self._headers["Starling-Client"] = name
         self._tls = tls
         self._patience = patience
         self._visit: Visit | None = None

@@ -51,10 +51,11 @@ class Stream:
         self._pause = PAUSE_SECONDS
         self._task: asyncio.Task[None] | None = None
 
-    def watch(self, query: Query, moves: bool) -> Watch:
+    def watch(self, query: Query, moves: bool, name: str | None = None) -> Watch:
         if self._closed:
             raise StarlingError("The client is closed.")
-        state = WatchState(next(self._names), query, moves)
+        number = next(self._names)
+        state = WatchState(f"{name}#{number}" if name else number, query, moves, self._backlog.cause)
         self._publish(state)
         return Watch(state, self._publish)
 
@@ -197,7 +198,7 @@ class Stream:
         """Returns whether this node does as well as any could."""
         sent_at = -math.inf if line["stale"] else self._ping_times.get(line.get("pong", 0), -math.inf)
         fresh_until = min(sent_at + FRESH_SECONDS, self._backlog.fresh_until(line["progress"]))
-        self._progress = Progress(line["progress"], fresh_until, frozenset(line["except"]))
+        self._progress = Progress(line["progress"], fresh_until, frozenset(line["except"]), line.get("staleBecause"))
         for state in self._watches.values():
             state.on_progress(self._progress)
         fresh = time.monotonic() < sent_at + FRESH_SECONDS

@@ -10,6 +10,7 @@ from .calls import Call
 from .delivery import Delivery
 from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
+from .names import Wait
 from .nodes import Nodes
 from .order import object_of, requests, with_release_key
 
@@ -39,8 +40,8 @@ class Entry:
     is_taken: bool = False
     is_skipped_for_room: bool = False
     result: WriteResult | None = None
-    tried_at: float | None = None
-    """From when it counts in the backlog, if it does."""
+    wait: Wait | None = None
+    """As it counts in the backlog, if it does."""
     next: "Entry | None" = None
     """The next write to its object."""
 
@@ -168,16 +169,15 @@ class Turns:
     def _count(self, entry: Entry, now: float) -> None:
         counts = entry.batch.path == LIVE_PATH and entry.id not in self._without_room and not entry.finds_no_room
         counts = counts and not entry.batch.call.ended.cancelled()
-        if counts and entry.tried_at is None:
-            entry.tried_at = now
-            self._backlog.add(now)
+        if counts and entry.wait is None:
+            entry.wait = self._backlog.add(entry.write, now)
         elif not counts:
             self._uncount(entry)
 
     def _uncount(self, entry: Entry) -> None:
-        if entry.tried_at is not None:
-            self._backlog.remove(entry.tried_at)
-            entry.tried_at = None
+        if entry.wait is not None:
+            self._backlog.remove(entry.wait)
+            entry.wait = None
 
     def _finish(self, entry: Entry) -> list[Entry]:
         """Returns the writes whose turn has come."""
@@ -189,11 +189,11 @@ class Turns:
         is_given_up = entry.is_unsettled if entry.result else not is_over
         if snapshot and not is_given_up:
             self._losses.on_settled(entry.write, snapshot)
-        if entry.tried_at is not None and is_given_up and not call.ended.cancelled():
-            self._losses.add(entry.write, entry.tried_at)
-        elif entry.tried_at is not None:
-            self._backlog.remove(entry.tried_at, snapshot)
-        entry.tried_at = None
+        if entry.wait is not None and is_given_up and not call.ended.cancelled():
+            self._losses.add(entry.wait)
+        elif entry.wait is not None:
+            self._backlog.remove(entry.wait, snapshot)
+        entry.wait = None
         entry.batch.open_writes -= 1
         if entry.batch.open_writes == 0 and not is_over:
             call.ended.set_result(entry.batch.results())

@@ -8,7 +8,7 @@ import time
 from typing import Any, AsyncIterator, Callable, Self
 
 from .arguments import copy_of
-from .messages import Member, Query, Result, StarlingError, to_member
+from .messages import Member, Query, Result, StaleCause, StarlingError, to_member
 
 MOST_LINE_BYTES = 16 << 20
 # A watch whose last loop has ended rests, unless it is used again within this time.
@@ -21,12 +21,17 @@ class Progress:
     snapshot: int = 0
     fresh_until: float = -math.inf
     lagging: frozenset[str] = frozenset()
+    stale_because: StaleCause | None = None
 
 
 class WatchState:
     """What a stream has said of a query. It does no I/O."""
 
-    def __init__(self, name: str, query: Query, moves: bool) -> None:
+    def __init__(self, name: str, query: Query, moves: bool,
+                 cause: Callable[[int, StaleCause | None], StaleCause]) -> None:
+        """`cause` says why a snapshot is stale, given what the node has said."""
+        self._cause = cause
+        self._stale_because: StaleCause | None = None
         self.name = name
         self.version = 0
         self.answered = False
@@ -62,6 +67,7 @@ class WatchState:
     def on_unregistered(self) -> None:
         self._show()  # It stays, though nobody may have read it yet.
         self.answered = False
+        self._stale_because = None
         self.fresh_until = -math.inf
         self.changed.set()
 
@@ -75,6 +81,7 @@ class WatchState:
             del self._members[id]
         for kind in ("objects", "entered", "moved"):
             self._members.update((fields["id"], to_member(fields, self._snapshot)) for fields in line.get(kind, ()))
+        self._stale_because = line.get("staleBecause")
         if line["stale"]:
             self.fresh_until = -math.inf
         elif not self.answered and self._snapshot >= progress.snapshot:
@@ -87,7 +94,9 @@ class WatchState:
             return
         if self.name in progress.lagging:
             self.fresh_until = -math.inf
+            self._stale_because = self._stale_because or progress.stale_because
         else:
+            self._stale_because = progress.stale_because
             self.fresh_until = progress.fresh_until
             self._snapshot = max(self._snapshot, progress.snapshot)
         if self._shown is None or self._shown.stale or self.fresh_until == -math.inf:
@@ -111,6 +120,9 @@ class WatchState:
             self._shown = Result(self._snapshot, time.monotonic() >= self.fresh_until, self._objects, count)
         elif self._shown is not None:
             self._shown = dataclasses.replace(self._shown, stale=True)
+        if self._shown is not None and self._shown.stale:
+            cause = self._cause(self._shown.snapshot, self._stale_because)
+            self._shown = dataclasses.replace(self._shown, stale_because=cause)
         return self._shown
 
 
