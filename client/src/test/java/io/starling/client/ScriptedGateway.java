@@ -71,6 +71,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     volatile int packing;
     volatile int creditMs;
+    volatile boolean takesNames;
 
     /** Gets each request that says what its sender holds. */
     volatile Consumer<WriteRequest> onWord = word -> {};
@@ -238,6 +239,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 replies.onNext(WriteReply.newBuilder()
                         .setPacking(packing)
                         .setCreditMs(creditMs)
+                        .setTakesNames(takesNames)
                         .setTime(request.hasSent() ? clockMillis.getAsLong() : 0)
                         .build());
             }

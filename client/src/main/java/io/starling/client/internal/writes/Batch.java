@@ -12,7 +12,7 @@ public final class Batch {
     static final long NEVER = Long.MAX_VALUE;
 
     static final int MAX_BYTES = 1 << 20;
-    private static final int MAX_WRITES = 4096;
+    static final int MAX_WRITES = 4096;
 
     /** Its name among the {@link Holders}, or 0 while it holds nothing. */
     int number;
@@ -123,9 +123,16 @@ public final class Batch {
         return findsNoRoom ? ifExcused : triedNanos;
     }
 
-    /** The same for the writes that wait for it. Behind reports that find no room, they would find none either. */
+    /** The same for the writes that wait for it. */
     long waitingTriedNanos(long ifExcused) {
-        return waiting == null || (findsNoRoom && !laterMayFit) ? ifExcused : waiting.triedNanos;
+        Batch counted = countedWaiting();
+        return counted == null ? ifExcused : counted.triedNanos;
+    }
+
+    /** The writes that wait for it, if results lack them. Behind reports that find no room, they would find none either. */
+    @Nullable
+    Batch countedWaiting() {
+        return findsNoRoom && !laterMayFit ? null : waiting;
     }
 
     /** From when the time of a submission's writes in it counts. */

@@ -54,6 +54,9 @@ public final class OwnWrites {
 
     /** A pong may have passed the write while it was on its way, so even one that has applied in time counts. */
     void onSettled(long triedNanos, long snapshot) {
+        if (triedNanos == Batch.NEVER) {
+            return;
+        }
         long dueNanos = triedNanos + LATE_NANOS;
         if (snapshot > neededAt(dueNanos)) {
             needed.put(dueNanos, snapshot);
@@ -65,9 +68,11 @@ public final class OwnWrites {
         }
     }
 
-    /** The cluster accounts for some late writes from now on. The pongs so far may have passed them. */
-    void onHandedOver() {
-        unsureUntilNanos = loop.now() + LATE_NANOS;
+    /** The cluster accounts for some writes from now on. If they are late already, the pongs so far may have passed them. */
+    void onHandedOver(long waitedNanos) {
+        if (waitedNanos >= LATE_NANOS) {
+            unsureUntilNanos = loop.now() + LATE_NANOS;
+        }
     }
 
     private long neededAt(long nanos) {

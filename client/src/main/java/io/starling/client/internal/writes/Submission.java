@@ -1,5 +1,6 @@
 package io.starling.client.internal.writes;
 
+import org.jspecify.annotations.Nullable;
 import io.starling.api.rows.Sheet;
 import io.starling.client.WriteResults;
 import java.util.BitSet;
@@ -27,6 +28,9 @@ public final class Submission {
     private final long[] idHashes;
     int unsettled;
 
+    /** Only once a write has waited for long. */
+    Names.@Nullable Times nameTimes;
+
     /** It reads the page until {@link #release}. */
     public Submission(WritePage page, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
         page.hold();
@@ -45,6 +49,11 @@ public final class Submission {
 
     public int size() {
         return size;
+    }
+
+    Names.Times nameTimes() {
+        nameTimes = nameTimes == null ? new Names.Times(size) : nameTimes;
+        return nameTimes;
     }
 
     Sheet sheet() {

@@ -1,5 +1,9 @@
 package io.starling.client.internal.writes;
 
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.HashMap;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.starling.api.WriteHeaders;
@@ -91,6 +95,9 @@ final class WriteLinks {
 
         void onHandedOver(Handover some);
 
+        /** Some writes no longer count in the word that writes wait. The oldest had waited so long without a name. */
+        void onNamed(long waitedNanos);
+
         void onRoom();
     }
 
@@ -119,8 +126,6 @@ final class WriteLinks {
             this.batch = batch;
         }
     }
-
-    private record Offer(long number, Runnable onTaken) {}
 
     private final Loop loop;
     private final Packing packing = new Packing();
@@ -153,7 +158,7 @@ final class WriteLinks {
 
     private long lastNumber;
     private int turn;
-    private int handovers;
+    private int offersMade;
     private @Nullable Failure trouble;
 
     WriteLinks(Loop loop, Directory directory, Settings settings, Listener listener) {
@@ -235,17 +240,31 @@ final class WriteLinks {
     /** Offers a gateway the dropped writes that only a node can judge, unless one has yet to answer for the last. */
     void handOver(DroppedWrites dropped) {
         long now = loop.now();
-        if (droppedNanos == 0 || links.stream().anyMatch(link -> link.handover != null && link.isLive(now))) {
+        if (dropped.triedNanos() > now - Names.DUE_NANOS || links.stream().anyMatch(link -> link.handsOver && link.isLive(now))) {
             return;
         }
-        List<WriteLink> able = links.stream()
-                .filter(link -> link.isLive(now) && link.creditNanos > 0 && link.hasCredit())
-                .toList();
-        able = probation.trusted(able, link -> link.gateway);
+        // A node that takes no names would make the whole space stale, so the caller gets more time to make them good.
+        List<WriteLink> able = offerable(link -> link.hasCredit() && (link.takesNames || droppedNanos > 0), now);
         Optional<Handover> some = able.isEmpty() ? Optional.empty() : dropped.toHandOver();
         if (some.isPresent()) {
-            able.get(++handovers % able.size()).handOver(some.get(), now);
+            able.get(++offersMade % able.size()).handOver(some.get(), now - dropped.triedNanos(), now);
         }
+    }
+
+    /** Asks for the writes that are due to be named, if a gateway can take them that has answered for the last. */
+    void name(Supplier<List<Names.Offer>> due) {
+        long now = loop.now();
+        List<WriteLink> able = offerable(link -> link.takesNames && link.offers.isEmpty() && link.hasRoom(), now);
+        for (Names.Offer offer : able.isEmpty() ? List.<Names.Offer>of() : due.get()) {
+            able.get(++offersMade % able.size()).name(offer, now);
+        }
+    }
+
+    private List<WriteLink> offerable(Predicate<WriteLink> isAble, long now) {
+        List<WriteLink> able = links.stream()
+                .filter(link -> link.creditNanos > 0 && link.isLive(now) && isAble.test(link))
+                .toList();
+        return probation.trusted(able, link -> link.gateway);
     }
 
     boolean isHolding() {
@@ -349,7 +368,11 @@ final class WriteLinks {
         private long newestNumber;
         private long unansweredBytes;
         private boolean toldHolding;
-        private @Nullable Offer handover;
+        private boolean takesNames;
+        private boolean handsOver;
+
+        /** What to do with the answer to each request whose writes are only to be accounted for, by its number. */
+        private final Map<Long, Consumer<WriteReply>> offers = new HashMap<>();
 
         /** When the heartbeats were sent that have had no reply. */
         private final Queue<Long> beats = new ArrayDeque<>();
@@ -437,14 +460,44 @@ final class WriteLinks {
             send(Slices.of(tellMissing(heartbeat, now).build().toByteArray()));
         }
 
-        void handOver(Handover some, long now) {
-            handover = new Offer(++lastNumber, () -> listener.onHandedOver(some));
-
+        void handOver(Handover some, long waitedNanos, long now) {
+            boolean names = takesNames;
+            handsOver = true;
             var request = WriteRequest.newBuilder()
-                    .setNumber(lastNumber)
                     .addAllWrites(some.writes)
-                    .setGivenUpMs(Math.max(1, toMillis(now - some.droppedNanos)));
-            send(Slices.of(tellMissing(request, now).build().toByteArray()));
+                    .setGivenUpMs(Math.max(1, toMillis(now - some.droppedNanos)))
+                    .setWaitingMs(names ? toMillis(waitedNanos) : 0);
+            offer(request, now, reply -> {
+                handsOver = false;
+                if (reply.getTakenOver()) {
+                    listener.onHandedOver(some);
+                    onNamed(names ? waitedNanos + loop.now() - now : Long.MAX_VALUE);
+                }
+            });
+        }
+
+        void name(Names.Offer some, long now) {
+            var request = WriteRequest.newBuilder()
+                    .addAllWrites(some.writes)
+                    .setWaitingMs(1 + toMillis(some.waitedNanos))
+                    .setSent(clock.millisAt(now));
+            offer(request, now, reply -> {
+                if (reply.getTakenOver()) {
+                    some.onTaken();
+                    onNamed(some.waitedNanos + loop.now() - now);
+                }
+            });
+        }
+
+        private void offer(WriteRequest.Builder request, long now, Consumer<WriteReply> whenAnswered) {
+            offers.put(++lastNumber, whenAnswered);
+            send(Slices.of(tellMissing(request.setNumber(lastNumber), now).build().toByteArray()));
+        }
+
+        /** The new word goes out at once, since pongs wait for the last. */
+        private void onNamed(long waitedNanos) {
+            links.forEach(link -> link.toldHeldNanos = -HEARTBEAT_NANOS);
+            listener.onNamed(waitedNanos);
         }
 
         private WriteRequest.Builder tellMissing(WriteRequest.Builder request, long now) {
@@ -508,11 +561,9 @@ final class WriteLinks {
         @Override
         protected void onMessage(byte[] message, int length) throws IOException {
             WriteReply reply = Packing.unpack(WriteReply.parser().parseFrom(message, 0, length));
-            if (handover != null && handover.number == reply.getNumber()) {
-                if (reply.getTakenOver()) {
-                    handover.onTaken.run();
-                }
-                handover = null;
+            Consumer<WriteReply> offer = offers.isEmpty() ? null : offers.remove(reply.getNumber());
+            if (offer != null) {
+                offer.accept(reply);
                 return;
             }
             packingRead = Math.max(packingRead, reply.getPacking());
@@ -531,7 +582,10 @@ final class WriteLinks {
                 clock.onReply(reply.getTime(), sentNanos, loop.now());
                 leastRoundTripNanos = Math.min(leastRoundTripNanos, loop.now() - sentNanos);
             }
-            creditNanos = reply.getCreditMs() == 0 ? creditNanos : reply.getCreditMs() * Loop.MILLI;
+            if (reply.getCreditMs() != 0) {
+                creditNanos = reply.getCreditMs() * Loop.MILLI;
+                takesNames = reply.getTakesNames();
+            }
 
             if (request != null) {
                 settle(request, reply);

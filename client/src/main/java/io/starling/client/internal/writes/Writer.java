@@ -81,6 +81,7 @@ public final class Writer implements WriteLinks.Listener {
 
     private final Overload overload = new Overload(USUAL_WAIT_NANOS);
     private final DroppedWrites dropped;
+    private final Names names = new Names();
     private final OwnWrites own;
 
     /** Since when a slow cluster has held writes back without a break, or never. */
@@ -215,6 +216,7 @@ public final class Writer implements WriteLinks.Listener {
         for (int count = inbox.size(); count > 0 && left > 0; count--) {
             Submission submission = inbox.remove();
             left -= submission.size();
+            names.onWrites(submission.size());
             for (int from = 0; from < submission.size(); from += Holders.TOGETHER) {
                 admit(submission, from, Math.min(submission.size(), from + Holders.TOGETHER));
             }
@@ -290,8 +292,10 @@ public final class Writer implements WriteLinks.Listener {
         overdue.forEach(batch -> giveUp(batch, now));
         seal();
         tellMissing(now);
-        if (!overload.lasts(now)) {
+        names.onTick();
+        if (live && !overload.lasts(now)) {
             links.handOver(dropped);
+            links.name(() -> names.due(openBatches().toList(), now));
         }
     }
 
@@ -304,22 +308,40 @@ public final class Writer implements WriteLinks.Listener {
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
         long droppedNanos = dropped.ageNanos(now);
-        long triedNanos = live ? Math.min(oldestTriedNanos(), dropped.triedNanos()) : Batch.NEVER;
+        long triedNanos = live ? Math.min(oldestTriedNanos(now), dropped.triedNanos()) : Batch.NEVER;
+        triedNanos = triedNanos > now ? Batch.NEVER : triedNanos;
         own.setOldest(triedNanos);
         // Pongs must not pass a write that is held back. One that is on its way is seldom worth a word.
         boolean worthTelling = blocking > 0 || !ready.isEmpty() || triedNanos <= now - WORTH_TELLING_NANOS;
         links.onMissing(
-                heldNanos,
+                names.areValid(now) ? Math.min(heldNanos, Math.max(0, now - triedNanos)) : heldNanos,
                 worthTelling ? triedNanos : Batch.NEVER,
                 dropped.triedNanos() <= now - GRACE_NANOS ? droppedNanos : 0);
     }
 
-    /** When the oldest write without an outcome was first tried, whatever it waits for, or never. */
-    private long oldestTriedNanos() {
+    /** When the oldest write that has neither an outcome nor a name was first tried, whatever it waits for, or never. */
+    private long oldestTriedNanos(long now) {
         Submission next = inbox.peek();
-        return Stream.concat(Stream.concat(ready.stream(), resting.stream()), links.unanswered())
-                .mapToLong(batch -> Math.min(batch.triedNanos(Batch.NEVER), batch.waitingTriedNanos(Batch.NEVER)))
+        return openBatches()
+                .mapToLong(batch -> names.triedNanos(batch, now))
                 .reduce(next == null ? Batch.NEVER : next.submittedNanos, Math::min);
+    }
+
+    /** With the writes that wait for them, unless those are excused. */
+    private Stream<Batch> openBatches() {
+        return Stream.concat(Stream.concat(ready.stream(), resting.stream()), links.unanswered())
+                .mapMulti((batch, all) -> {
+                    all.accept(batch);
+                    Batch waiting = batch.countedWaiting();
+                    if (waiting != null) {
+                        all.accept(waiting);
+                    }
+                });
+    }
+
+    /** Results need the snapshot at which a batch was settled, unless the cluster knew what they lacked until then. */
+    private void onSettled(Batch batch, long snapshot, long now) {
+        own.onSettled(Math.min(batch.findsNoRoom ? now : names.triedNanos(batch, now), dropped.triedNanos()), snapshot);
     }
 
     private void noteWait(long waitNanos, long now) {
@@ -375,7 +397,7 @@ public final class Writer implements WriteLinks.Listener {
             if (stopped != null) {
                 onDenied(stopped);
             } else if (maySend(ready.element(), now)
-                    && links.send(ready.element(), live ? now - ready.element().triedNanos(now) : 0)) {
+                    && links.send(ready.element(), live ? Math.max(0, now - names.triedNanos(ready.element(), now)) : 0)) {
                 noteWait(heldNanos(ready.remove(), now), now);
             } else if (isOverdue(ready.element(), now)) {
                 giveUp(ready.remove(), now);
@@ -392,7 +414,7 @@ public final class Writer implements WriteLinks.Listener {
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
         retry.laterMayFit = reply.getLaterMayFit();
         long triedNanos = batch.triedNanos(loop.now());
-        own.onSettled(Math.min(triedNanos, dropped.triedNanos()), Collections.max(reply.getSnapshotsList()));
+        onSettled(batch, Collections.max(reply.getSnapshotsList()), loop.now());
         if (retry.findsNoRoom && wouldCrowdOut(reply)) {
             retry.notBeforeNanos += retryNanos;
         }
@@ -429,7 +451,7 @@ public final class Writer implements WriteLinks.Listener {
     @Override
     public void onAllApplied(Batch batch, long snapshot) {
         progressNanos = loop.now();
-        own.onSettled(Math.min(batch.triedNanos(progressNanos), dropped.triedNanos()), snapshot);
+        onSettled(batch, snapshot, progressNanos);
         for (Batch.Run run : batch.runs) {
             run.submission.results.setApplied(run.from, run.to, snapshot);
             dropped.onSettled(run.submission, run.from, run.to);
@@ -453,8 +475,13 @@ public final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onHandedOver(Handover some) {
-        own.onHandedOver();
         dropped.onHandedOver(some);
+    }
+
+    @Override
+    public void onNamed(long waitedNanos) {
+        own.onHandedOver(waitedNanos);
+        tellMissing(loop.now());
     }
 
     @Override
@@ -541,7 +568,7 @@ public final class Writer implements WriteLinks.Listener {
     /** A gateway that has failed the write may be one that nobody hears, so it counts here too. */
     private void drop(Batch from, Submission submission, int index, WriteDetail cause, long triedNanos, long now) {
         if (live && !from.findsNoRoom && now != DENIED) {
-            dropped.add(submission, index, from.failures > 0, triedNanos, now);
+            dropped.add(submission, index, from.failures > 0, Names.triedNanos(submission, index, triedNanos, now), now);
         }
         settle(submission, index, Outcome.REFUSED, 0, cause);
     }

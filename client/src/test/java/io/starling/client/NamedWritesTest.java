@@ -1,0 +1,145 @@
+package io.starling.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StaleCause;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A gateway that refuses every write, and takes the names of those that wait. */
+class NamedWritesTest extends TwoGateways {
+    private final List<WriteRequest> words = new ArrayList<>();
+    private final List<WriteRequest> names = new ArrayList<>();
+    private final List<WriteRequest> attempts = new ArrayList<>();
+    private boolean takesOver = true;
+    private Outcome outcome = Outcome.REFUSED;
+
+    NamedWritesTest() {
+        first.creditMs = 100;
+        first.takesNames = true;
+        first.onWord = words::add;
+        first.onWrite = (request, replies) -> {
+            if (request.getWaitingMs() > 0 || request.getGivenUpMs() > 0) {
+                names.add(request);
+                replies.onNext(WriteReply.newBuilder()
+                        .setNumber(request.getNumber())
+                        .setTakenOver(takesOver)
+                        .build());
+                return;
+            }
+            attempts.add(request);
+            var reply = WriteReply.newBuilder().setNumber(request.getNumber()).setRetryAfterMs(100);
+            request.getWritesList().forEach(write -> reply.addOutcomes(outcome).addSnapshots(outcome == Outcome.APPLIED ? 42 : 0));
+            replies.onNext(reply.build());
+        };
+    }
+
+    @AfterEach
+    void endWrites() {
+        time.advance(60_000);
+    }
+
+    @Test
+    void namedWritesLeaveTheWordAndTheClientsOwnResultsAlone() {
+        StarlingClient client = connect(options(first).pinned(true));
+        Write claim = Writes.claim("car", "claimed", Queries.having("free"), "key");
+        report(client, 1);
+        var behindIt = client.write(claim);
+        time.advance(3000);
+
+        assertThat(names).map(WriteRequest::getWritesCount).containsExactly(2, 2, 2);
+        assertThat(names.get(0).getWritesList()).contains(claim);
+        assertThat(names.get(0).getWaitingMs()).isBetween(200, 220);
+        assertThat(names.subList(1, 3)).allMatch(request -> request.getWaitingMs() == 1);
+        assertThat(words).allMatch(word -> word.getHoldingMs() <= 220);
+        assertThat(attempts).allMatch(attempt -> attempt.getHeldMs() <= 220);
+        assertThat(words.get(words.size() - 1).getHoldingMs()).isZero();
+        assertThat(isStale(client)).isFalse();
+
+        outcome = Outcome.APPLIED;
+        time.await(behindIt);
+        assertThat(isStale(client)).isFalse();
+    }
+
+    @Test
+    void aWriteCountsAgainWithItsWholeAgeOnceItsNameHasLapsed() {
+        StarlingClient client = connect(options(first).pinned(true).name("depot"));
+        report(client, 1);
+        time.advance(500);
+        takesOver = false;
+        time.advance(1150);
+        assertThat(isStale(client)).isFalse();
+
+        time.advance(100);
+
+        assertThat(words.get(words.size() - 1).getHoldingMs()).isGreaterThan(1690);
+        assertThat(time.await(client.query(Queries.nearest(0, 0, 1).build())).getStaleBecause())
+                .isEqualTo(StaleCause.newBuilder().setCause("write").setSender("depot").build());
+    }
+
+    @Test
+    void aNodeThatTakesNoNamesGetsNone() {
+        first.takesNames = false;
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofSeconds(1)));
+        report(client, 1);
+        time.advance(600);
+        assertThat(isStale(client)).isTrue();
+        time.advance(2000);
+
+        assertThat(names).isNotEmpty().allMatch(request -> request.getWaitingMs() == 0);
+    }
+
+    @Test
+    void aWriteThatIsGivenUpIsHandedOverBeforeItIsLate() {
+        for (int retryMillis : new int[] {0, 700, 1500}) {
+            names.clear();
+            StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofMillis(retryMillis)));
+            report(client, 1);
+            for (int step = 0; step < 100; step++) {
+                time.advance(50);
+                assertThat(isStale(client)).isFalse();
+            }
+            assertThat(names).filteredOn(request -> request.getGivenUpMs() > 0).hasSize(1);
+            assertThat(words).allMatch(word -> word.getDroppedMs() == 0 && word.getHoldingMs() <= 220);
+        }
+    }
+
+    @Test
+    void tenThousandAreNamedAndAnOverloadIsNot() {
+        StarlingClient client = connect(options(first).pinned(true));
+        report(client, 10_000);
+        time.advance(5000);
+        assertThat(isStale(client)).isFalse();
+
+        client.write(
+                IntStream.range(0, 15_000)
+                        .mapToObj(van -> Writes.update("van-" + van, 1, 0, 0).build())
+                        .toList(),
+                results -> {});
+        time.advance(250);
+        names.clear();
+        time.advance(2000);
+        assertThat(names).isEmpty();
+        assertThat(isStale(client)).isTrue();
+    }
+
+    private boolean isStale(StarlingClient client) {
+        return time.await(client.query(Queries.nearest(13.4, 52.5, 1).build())).getStale();
+    }
+
+    private static void report(StarlingClient client, int cars) {
+        client.write(
+                IntStream.range(0, cars)
+                        .mapToObj(car -> Writes.update(car == 0 ? "car" : "car-" + car, 1, 13.4, 52.5).build())
+                        .toList(),
+                results -> {});
+    }
+}
