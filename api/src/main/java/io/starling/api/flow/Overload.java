@@ -40,7 +40,7 @@ public final class Overload {
         }
         backlogged = waitNanos > usualWaitNanos / 2;
         double dueNanos = peakWaitNanos * (1 - (double) (nowNanos - peakNanos) / LONGEST_DRAIN_NANOS);
-        drains = !hasLasted && waitNanos < Math.min(peakWaitNanos, dueNanos + usualWaitNanos);
+        drains = !hasLasted && waitNanos < peakWaitNanos && waitNanos - usualWaitNanos < (long) dueNanos;
     }
 
     public boolean lasts(long nowNanos) {
