@@ -9,8 +9,7 @@ final class Pongs {
     private long[] untilNanos = new long[16];
     private int size;
 
-    void add(long snapshot, long pingedNanos) {
-        long until = pingedNanos + Freshness.NANOS;
+    void add(long snapshot, long pingedNanos, long until) {
         if (floor(until - 1) <= snapshot) {
             return;
         }

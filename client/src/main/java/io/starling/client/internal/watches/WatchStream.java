@@ -400,7 +400,7 @@ final class WatchStream extends Link implements Registration.Feed {
     private void takePong(long pong, long snapshot, Pongs pongs) {
         long pingedNanos = pings.onPong(pong, loop.now());
         if (pingedNanos != Pings.NEVER) {
-            pongs.add(snapshot, pingedNanos);
+            pongs.add(snapshot, pingedNanos, pingedNanos + Freshness.NANOS);
         }
     }
 

@@ -29,20 +29,9 @@ final class Names {
 
     private static final double NAMES_PER_TICK = 10;
 
-    /** For each write of a submission, when it was last offered, and when the last offer that a node took was sent. Or 0. */
-    static final class Times {
-        final long[] offeredNanos;
-        final long[] namedNanos;
-
-        Times(int writes) {
-            offeredNanos = new long[writes];
-            namedNanos = new long[writes];
-        }
-    }
-
     /** Some writes, as one request. */
     final class Offer {
-        private record Place(Times times, int index) {}
+        private record Place(NameTimes times, int index) {}
 
         final List<Write> writes = new ArrayList<>();
 
@@ -68,7 +57,7 @@ final class Names {
         }
 
         private void add(Submission submission, int index, long waited) {
-            Times times = submission.nameTimes();
+            NameTimes times = submission.nameTimes();
             times.offeredNanos[index] = sentNanos;
             places.add(new Place(times, index));
             writes.add(Packing.spelled(submission.sheet(), index));
@@ -139,7 +128,7 @@ final class Names {
         return isNamed(submission, index, now) ? submission.nameTimes().namedNanos[index] + RENEW_NANOS : triedNanos;
     }
 
-    private boolean isToBeOffered(Times times, int index, long now) {
+    private boolean isToBeOffered(NameTimes times, int index, long now) {
         if (times.offeredNanos[index] != 0 && now - times.offeredNanos[index] < ASK_AGAIN_NANOS) {
             return false;
         }

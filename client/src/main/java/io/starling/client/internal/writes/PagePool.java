@@ -24,14 +24,14 @@ public final class PagePool {
     public WritePage take(int writes) {
         WritePage page = poll();
         if (page == null) {
-            return new WritePage(writes, this);
+            return new WritePage(writes, this::give);
         }
         page.sheet.clear();
         page.hold();
         return page;
     }
 
-    synchronized void give(WritePage page) {
+    private synchronized void give(WritePage page) {
         if (bytes < MOST_BYTES) {
             bytes += page.memoryBytes();
             free.addLast(page);

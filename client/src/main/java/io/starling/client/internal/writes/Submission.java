@@ -29,7 +29,7 @@ public final class Submission {
     int unsettled;
 
     /** Only once a write has waited for long. */
-    Names.@Nullable Times nameTimes;
+    @Nullable NameTimes nameTimes;
 
     /** It reads the page until {@link #release}. */
     public Submission(WritePage page, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
@@ -51,8 +51,8 @@ public final class Submission {
         return size;
     }
 
-    Names.Times nameTimes() {
-        nameTimes = nameTimes == null ? new Names.Times(size) : nameTimes;
+    NameTimes nameTimes() {
+        nameTimes = nameTimes == null ? new NameTimes(size) : nameTimes;
         return nameTimes;
     }
 

@@ -1,11 +1,11 @@
 package io.starling.client.internal.writes;
 
+import java.util.function.Consumer;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /** The memory of a {@code WriteBuffer}, which it lends to its submissions in place of a copy. */
 public final class WritePage {
@@ -32,11 +32,11 @@ public final class WritePage {
     /** Its buffer, and the submissions that still read it. */
     private final AtomicInteger readers = new AtomicInteger(1);
 
-    private final @Nullable PagePool pool;
+    private final Consumer<WritePage> whenUnread;
 
-    /** The caller is its one reader. After the last, it goes to the pool if it has one. */
-    public WritePage(int writes, @Nullable PagePool pool) {
-        this.pool = pool;
+    /** The caller is its one reader. */
+    public WritePage(int writes, Consumer<WritePage> whenUnread) {
+        this.whenUnread = whenUnread;
         starts = new int[writes + 1];
         idHashes = new long[writes + 1];
         sheet.add(writes);
@@ -53,8 +53,8 @@ public final class WritePage {
     }
 
     public void release() {
-        if (readers.decrementAndGet() == 0 && pool != null) {
-            pool.give(this);
+        if (readers.decrementAndGet() == 0) {
+            whenUnread.accept(this);
         }
     }
 
@@ -81,7 +81,7 @@ public final class WritePage {
     }
 
     public WritePage copy() {
-        var copy = new WritePage(sheet.rows(), null);
+        var copy = new WritePage(sheet.rows(), page -> {});
         copy.sheet.addAll(sheet);
         copy.values = values;
         System.arraycopy(starts, 0, copy.starts, 0, sheet.rows() + 1);

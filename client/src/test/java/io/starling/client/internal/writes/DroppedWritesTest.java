@@ -96,7 +96,7 @@ class DroppedWritesTest {
     }
 
     private static Submission writes(Kind kind, int objects, long seq) {
-        var page = new WritePage(objects, null);
+        var page = new WritePage(objects, unread -> {});
         byte[] text = (kind == Kind.TAGS
                         ? Tags.newBuilder().addValues("free")
                         : Write.newBuilder().setMark(Mark.newBuilder().setKey(kind.name())))
