@@ -44,7 +44,7 @@ export class Backlog {
 
   /** Times must not decrease from one call to the next. */
   add(write: Encoded, triedAt: number): Wait {
-    const wait = { write, triedAt, offeredAt: -Infinity, namedAt: -Infinity };
+    const wait = { write, triedAt, namedAt: -Infinity };
     this.#waits.set(triedAt, (this.#waits.get(triedAt) ?? new Set<Wait>()).add(wait));
     this.#names.onWrite();
     this.#timer ??= setInterval(() => this.#tick(), TELL_EVERY_MS).unref();

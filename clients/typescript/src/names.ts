@@ -11,11 +11,14 @@ const VALID_MS = 1500;
 /** After this, the next address is tried too. */
 const PATIENCE_MS = 100;
 const MOST_OPEN_ROUNDS = 3;
+/** A request has at most so many writes at first. That grows while they are taken quickly, so they fill no narrow link. */
+const LEAST_ROOM = 32;
+const GROWTH = 4;
 /** A node of 0.7.0, or one before the upgrade, takes none. It is asked again after this long. */
 const DECLINED_MS = 1000;
 /** More are overload, which names would only add to. */
 const MOST_WRITES = 20_000;
-/** On a link that is too narrow, nearly every write waits. So new names are a small share of all writes. */
+/** If the cluster is slow, nearly every write waits. So new names are a small share of all writes. */
 const NAMES_PER_WRITE = 0.05;
 const NAMES_PER_MS = 1;
 const TAKEN = /^{"takenOver":true/;
@@ -24,7 +27,6 @@ const TAKEN = /^{"takenOver":true/;
 export interface Wait {
   readonly write: Encoded;
   readonly triedAt: number;
-  offeredAt: number;
   namedAt: number;
   givenUpAt?: number;
 }
@@ -42,7 +44,8 @@ export class Names {
   readonly #onNamed: OnNamed;
   #openRounds = 0;
   #turn = 0;
-  #declinedAt = -Infinity;
+  #room = LEAST_ROOM;
+  #pausedUntil = -Infinity;
   #allowance = 2 * MOST_WRITES;
   #earnedAt = performance.now();
 
@@ -60,24 +63,17 @@ export class Names {
     const [now, { cluster, conflict }] = [performance.now(), this.#route.identity];
     this.#allowance = Math.min(2 * MOST_WRITES, this.#allowance + NAMES_PER_MS * (now - this.#earnedAt));
     this.#earnedAt = now;
-    if (!cluster || conflict || this.#openRounds >= MOST_OPEN_ROUNDS || now - this.#declinedAt < DECLINED_MS) return;
+    if (!cluster || conflict || this.#openRounds >= MOST_OPEN_ROUNDS || now < this.#pausedUntil) return;
     if (old.reduce((sum, { size }) => sum + size, 0) > MOST_WRITES) return;
     const due = old.flatMap((waits) => [...waits].filter((wait) => this.#isDue(wait, now)));
     if (due.length > 0) void this.#sendRound(due);
   }
 
   #isDue(wait: Wait, now: number): boolean {
-    if (now - wait.offeredAt < PATIENCE_MS) return false;
-    if (!isNamed(wait, now)) {
-      if (this.#allowance < 1) return false;
-      this.#allowance--;
-    } else if (now - wait.namedAt < RENEW_MS && wait.givenUpAt === undefined) {
-      return false;
-    }
-    wait.offeredAt = now;
-    return true;
+    return isNamed(wait, now) ? now - wait.namedAt >= RENEW_MS || wait.givenUpAt !== undefined : this.#allowance > 0;
   }
 
+  /** Goes on for as long as its address takes them quickly. */
   async #sendRound(due: Wait[]): Promise<void> {
     const { queue } = this.#route.addresses;
     const visit = new Visit(queue[++this.#turn % queue.length]!);
@@ -85,8 +81,15 @@ export class Names {
     try {
       for (const isGivenUp of [false, true]) {
         const alike = due.filter(({ givenUpAt }) => (givenUpAt !== undefined) === isGivenUp);
-        for (let first = 0; first < alike.length; first += WRITES_IN_A_REQUEST) {
-          if (!(await this.#send(visit, alike.slice(first, first + WRITES_IN_A_REQUEST), isGivenUp))) return;
+        while (alike.length > 0) {
+          const [sentAt, some] = [performance.now(), alike.splice(0, this.#room)];
+          this.#pausedUntil = sentAt + PATIENCE_MS;
+          this.#allowance -= some.filter((wait) => !isNamed(wait, sentAt)).length;
+          if (!(await this.#send(visit, some, isGivenUp)) || performance.now() - sentAt >= PATIENCE_MS) {
+            this.#room = LEAST_ROOM;
+            return;
+          }
+          this.#room = Math.max(this.#room, Math.min(WRITES_IN_A_REQUEST, GROWTH * some.length));
         }
       }
     } finally {
@@ -104,7 +107,7 @@ export class Names {
     const body = waits.map(({ write }) => write.line).join('\n');
     const reply = await visit.exchange(path, headers, body, AbortSignal.timeout(VALID_MS)).catch(() => undefined);
     if (reply?.status !== 200 || !TAKEN.test(reply.bytes.toString())) {
-      if (reply && this.#turn % this.#route.addresses.queue.length === 0) this.#declinedAt = now;
+      if (reply && this.#turn % this.#route.addresses.queue.length === 0) this.#pausedUntil = now + DECLINED_MS;
       return false;
     }
     for (const wait of waits) wait.namedAt = Math.max(wait.namedAt, now);

@@ -21,11 +21,14 @@ VALID_SECONDS = 1.5
 # After this, the next address is tried too.
 PATIENCE_SECONDS = 0.1
 MOST_OPEN_ROUNDS = 3
+# A request has at most so many writes at first. That grows while they are taken quickly, so they fill no narrow link.
+LEAST_ROOM = 32
+GROWTH = 4
 # A node of 0.7.0, or one before the upgrade, takes none. It is asked again after this long.
 DECLINED_SECONDS = 1.0
 # More are overload, which names would only add to.
 MOST_WRITES = 20_000
-# On a link that is too narrow, nearly every write waits. So new names are a small share of all writes.
+# If the cluster is slow, nearly every write waits. So new names are a small share of all writes.
 NAMES_PER_WRITE = 0.05
 NAMES_PER_SECOND = 1000
 TAKEN = re.compile(rb'{"takenOver": ?true')
@@ -36,7 +39,6 @@ class Wait:
     """A live write that results may lack."""
     write: Write
     tried_at: float
-    offered_at: float = -math.inf
     named_at: float = -math.inf
     given_up_at: float | None = None
 
@@ -53,7 +55,8 @@ class Names:
         self._on_named = on_named
         self._rounds: set[asyncio.Task[None]] = set()
         self._turn = 0
-        self._declined_at = -math.inf
+        self._room = LEAST_ROOM
+        self._paused_until = -math.inf
         self._allowance = 2.0 * MOST_WRITES
         self._earned_at = time.monotonic()
 
@@ -67,7 +70,7 @@ class Names:
         self._earned_at = now
         if (sum(map(len, old)) > MOST_WRITES or len(self._rounds) >= MOST_OPEN_ROUNDS
                 or not self._route.identity.cluster or self._route.identity.conflict
-                or now - self._declined_at < DECLINED_SECONDS):
+                or now < self._paused_until):
             return
         if due := [wait for waits in old for wait in waits if self._is_due(wait, now)]:
             task = asyncio.create_task(self._send_round(due))
@@ -79,30 +82,28 @@ class Names:
             task.cancel()
         await asyncio.gather(*self._rounds, return_exceptions=True)
 
-    def _is_due(self, wait: Wait, now: float) -> bool:
-        if now - wait.offered_at < PATIENCE_SECONDS:
-            return False
-        if not wait.is_named(now):
-            if self._allowance < 1:
-                return False
-            self._allowance -= 1
-        elif now - wait.named_at < RENEW_SECONDS and wait.given_up_at is None:
-            return False
-        wait.offered_at = now
-        return True
-
     async def _send_round(self, due: list[Wait]) -> None:
+        """Goes on for as long as its address takes them quickly."""
         self._turn += 1
         addresses = self._route.addresses.queue
         visit = self._route.visit_apart(addresses[self._turn % len(addresses)])
         try:
-            for given_up in (False, True):
-                alike = [wait for wait in due if (wait.given_up_at is not None) == given_up]
-                for first in range(0, len(alike), WRITES_IN_A_REQUEST):
-                    if not await self._send(visit, alike[first:first + WRITES_IN_A_REQUEST]):
+            for alike in ([wait for wait in due if (wait.given_up_at is None) == waits] for waits in (True, False)):
+                while alike:
+                    sent_at, some, alike = time.monotonic(), alike[:self._room], alike[self._room:]
+                    self._paused_until = sent_at + PATIENCE_SECONDS
+                    self._allowance -= sum(not wait.is_named(sent_at) for wait in some)
+                    if not await self._send(visit, some) or time.monotonic() - sent_at >= PATIENCE_SECONDS:
+                        self._room = LEAST_ROOM
                         return
+                    self._room = max(self._room, min(WRITES_IN_A_REQUEST, GROWTH * len(some)))
         finally:
             await visit.close()
+
+    def _is_due(self, wait: Wait, now: float) -> bool:
+        if not wait.is_named(now):
+            return self._allowance > 0
+        return now - wait.named_at >= RENEW_SECONDS or wait.given_up_at is not None
 
     async def _send(self, visit: Visit, waits: list[Wait]) -> bool:
         now = time.monotonic()
@@ -122,5 +123,5 @@ class Names:
                 self._on_named(waits if given_up else [], waited + time.monotonic() - now)
                 return True
             if self._turn % len(self._route.addresses.queue) == 0:
-                self._declined_at = now
+                self._paused_until = now + DECLINED_SECONDS
         return False

@@ -107,7 +107,8 @@ public final class ClientOptions {
     public ClientOptions name(String name) {
         require(
                 name.matches("[ -~]{1,64}") && name.equals(name.strip()),
-                "A client's name has 1 to 64 printable ASCII characters, and no blank at either end, not '" + name + "'");
+                "A client's name has 1 to 64 printable ASCII characters, and no blank at either end, not '" + name
+                        + "'");
         settings.name = name;
         return this;
     }

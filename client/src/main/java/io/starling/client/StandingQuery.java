@@ -1,8 +1,8 @@
 package io.starling.client;
 
-import java.util.Optional;
-import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.StaleCause;
+import java.util.Optional;
 
 /** A query whose result the client keeps current, through reconnects, until it is closed. Any thread may use it. */
 public abstract class StandingQuery implements AutoCloseable {

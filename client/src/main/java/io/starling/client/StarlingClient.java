@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import io.starling.client.internal.watches.Watchers;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
@@ -21,13 +20,13 @@ import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
+import io.starling.client.internal.watches.Watchers;
 import io.starling.client.internal.writes.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 

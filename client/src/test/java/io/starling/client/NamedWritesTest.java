@@ -37,7 +37,8 @@ class NamedWritesTest extends TwoGateways {
             }
             attempts.add(request);
             var reply = WriteReply.newBuilder().setNumber(request.getNumber()).setRetryAfterMs(100);
-            request.getWritesList().forEach(write -> reply.addOutcomes(outcome).addSnapshots(outcome == Outcome.APPLIED ? 42 : 0));
+            request.getWritesList()
+                    .forEach(write -> reply.addOutcomes(outcome).addSnapshots(outcome == Outcome.APPLIED ? 42 : 0));
             replies.onNext(reply.build());
         };
     }
@@ -82,7 +83,10 @@ class NamedWritesTest extends TwoGateways {
 
         assertThat(words.get(words.size() - 1).getHoldingMs()).isGreaterThan(1690);
         assertThat(time.await(client.query(Queries.nearest(0, 0, 1).build())).getStaleBecause())
-                .isEqualTo(StaleCause.newBuilder().setCause("write").setSender("depot").build());
+                .isEqualTo(StaleCause.newBuilder()
+                        .setCause("write")
+                        .setSender("depot")
+                        .build());
     }
 
     @Test
@@ -138,7 +142,8 @@ class NamedWritesTest extends TwoGateways {
     private static void report(StarlingClient client, int cars) {
         client.write(
                 IntStream.range(0, cars)
-                        .mapToObj(car -> Writes.update(car == 0 ? "car" : "car-" + car, 1, 13.4, 52.5).build())
+                        .mapToObj(car -> Writes.update(car == 0 ? "car" : "car-" + car, 1, 13.4, 52.5)
+                                .build())
                         .toList(),
                 results -> {});
     }

@@ -2,7 +2,6 @@ package io.starling.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.api.v1.StaleCause;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.starling.api.v1.Change;
@@ -11,6 +10,7 @@ import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.client.ScriptedGateway.Subscriber;

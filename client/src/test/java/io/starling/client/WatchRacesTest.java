@@ -46,13 +46,22 @@ class WatchRacesTest {
                     disturb(client, random.nextInt(QUERIES));
                     feeder.round(false);
                     LockSupport.parkNanos(1_000_000);
-                } while (IntStream.range(0, QUERIES).filter(number -> queries[number].exactThrough() < snapshot).count()
+                } while (IntStream.range(0, QUERIES)
+                                .filter(number -> queries[number].exactThrough() < snapshot)
+                                .count()
                         > QUERIES / 10);
             }
-            List<String> names = IntStream.range(0, QUERIES).mapToObj(number -> "q" + number).sorted().toList();
+            List<String> names = IntStream.range(0, QUERIES)
+                    .mapToObj(number -> "q" + number)
+                    .sorted()
+                    .toList();
             long last = feeder.round(true);
             while (!IntStream.range(0, QUERIES).allMatch(number -> isCurrent(number, last))
-                    || !feeder.namesByStream().stream().flatMap(List::stream).sorted().toList().equals(names)) {
+                    || !feeder.namesByStream().stream()
+                            .flatMap(List::stream)
+                            .sorted()
+                            .toList()
+                            .equals(names)) {
                 feeder.round(false);
                 LockSupport.parkNanos(10_000_000);
             }

@@ -132,7 +132,10 @@ class WatchThreadsTest extends TwoGateways {
     }
 
     private void assertEachIsServedOnceAndFresh() {
-        assertThat(feeder.namesByStream().stream().flatMap(List::stream).sorted().toList())
+        assertThat(feeder.namesByStream().stream()
+                        .flatMap(List::stream)
+                        .sorted()
+                        .toList())
                 .isEqualTo(queries.stream().map(StandingQuery::name).sorted().toList());
         assertThat(queries).noneMatch(StandingQuery::isStale);
         assertThat(oddities).isEmpty();

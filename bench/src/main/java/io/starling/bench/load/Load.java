@@ -64,7 +64,8 @@ public final class Load implements AutoCloseable {
         this.plan = city.plan();
         this.part = part;
         this.evidence = evidence;
-        client = StarlingClient.connect(options.name("bench").executor(Runnable::run)
+        client = StarlingClient.connect(options.name("bench")
+                .executor(Runnable::run)
                 .maxPendingBytes(Outcomes.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .concurrentListeners(true)
                 .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress, System.nanoTime()))));

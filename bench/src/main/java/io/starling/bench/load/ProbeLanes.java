@@ -1,12 +1,12 @@
 package io.starling.bench.load;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.starling.client.StreamProgress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;

@@ -160,7 +160,8 @@ final class Subscriber {
                 own = all.lanes.ofThisThread();
                 lane = own;
                 if (isFirst) {
-                    Subscriber.this.onStale(false); // From here on the library announces each change, starting from fresh.
+                    Subscriber.this.onStale(
+                            false); // From here on the library announces each change, starting from fresh.
                 }
             }
             if (snapshot >= awaited) {

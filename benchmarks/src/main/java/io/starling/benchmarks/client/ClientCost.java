@@ -1,6 +1,5 @@
 package io.starling.benchmarks.client;
 
-import java.util.stream.IntStream;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.starling.api.v1.WatchFrame;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** Prints the library's CPU time for a result and for a write, over real sockets, in several rounds. */
 public final class ClientCost {

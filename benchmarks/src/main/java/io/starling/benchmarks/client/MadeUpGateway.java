@@ -13,7 +13,6 @@ import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;

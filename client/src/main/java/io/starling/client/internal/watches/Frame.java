@@ -1,12 +1,12 @@
 package io.starling.client.internal.watches;
 
-import io.starling.api.v1.StaleCause;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.ChangeList;
 import io.starling.api.Fields;
 import io.starling.api.PackedResults;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.WatchFrame;
 import java.util.ArrayList;
 import java.util.List;

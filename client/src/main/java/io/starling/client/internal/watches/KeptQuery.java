@@ -1,24 +1,25 @@
 package io.starling.client.internal.watches;
 
-import java.util.function.Function;
-import io.starling.client.StarlingException;
-import java.util.Objects;
-import java.util.Optional;
-import io.starling.api.v1.StaleCause;
-import io.starling.client.internal.watches.Freshness.Floors;
 import io.starling.api.Members;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Watch;
 import io.starling.client.QueryResult;
 import io.starling.client.StandingQuery;
+import io.starling.client.StarlingException;
 import io.starling.client.WatchListener;
+import io.starling.client.internal.watches.Freshness.Floors;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** A standing query as its watcher keeps it: what is asked, where it is registered, and what it shows. */
 final class KeptQuery extends StandingQuery {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
-    private static final StaleCause LATE = StaleCause.newBuilder().setCause("late").build();
+    private static final StaleCause LATE =
+            StaleCause.newBuilder().setCause("late").build();
 
     /** The watcher, as its queries see it. Any thread may call. */
     interface Keeper {

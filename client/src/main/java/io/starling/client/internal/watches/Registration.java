@@ -1,7 +1,7 @@
 package io.starling.client.internal.watches;
 
-import io.starling.api.v1.StaleCause;
 import io.starling.api.Members;
+import io.starling.api.v1.StaleCause;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,14 @@
 package io.starling.client.internal.watches;
 
-import java.util.function.Predicate;
-import io.starling.client.internal.watches.Freshness.Floors;
 import io.starling.api.ChangeList;
 import io.starling.api.Members;
 import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.watches.Freshness.Floors;
 import io.starling.client.internal.watches.KeptQuery.ShownResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Decides what each of a watcher's queries shows, so that a result is always whole and its snapshot never goes back.
@@ -32,7 +32,12 @@ final class Results {
     final Prefetcher prefetcher = new Prefetcher();
 
     /** @param isKept false for a query that has gone to another watcher */
-    Results(Loop loop, Freshness freshness, Workload workload, Predicate<KeptQuery> isKept, Consumer<KeptQuery> onServed) {
+    Results(
+            Loop loop,
+            Freshness freshness,
+            Workload workload,
+            Predicate<KeptQuery> isKept,
+            Consumer<KeptQuery> onServed) {
         this.workload = workload;
         this.isKept = isKept;
         this.onServed = onServed;

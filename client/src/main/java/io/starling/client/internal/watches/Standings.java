@@ -1,6 +1,5 @@
 package io.starling.client.internal.watches;
 
-import java.util.stream.Collectors;
 import io.grpc.Status;
 import io.starling.client.internal.gateways.Allowance;
 import io.starling.client.internal.gateways.Front;
@@ -11,6 +10,7 @@ import java.lang.System.Logger.Level;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** Compares a watcher's streams with each other, and gives up one that the others have left behind. */
 final class Standings {

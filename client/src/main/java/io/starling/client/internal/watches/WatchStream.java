@@ -1,9 +1,9 @@
 package io.starling.client.internal.watches;
 
-import io.starling.api.v1.StaleCause;
 import io.grpc.Status;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WatchOp;
 import io.starling.client.StandingQuery;
@@ -297,9 +297,8 @@ final class WatchStream extends Link implements Registration.Feed {
                 onPong(frame.progress);
             }
         }
-        boolean mayBeFresh = !frame.stale
-                && !coverage.isAllMarked()
-                && Math.max(frame.snapshot, coverage.newest()) >= floor();
+        boolean mayBeFresh =
+                !frame.stale && !coverage.isAllMarked() && Math.max(frame.snapshot, coverage.newest()) >= floor();
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
             @Nullable ShownResult[] group = results.prefetcher.fetch(frame, byNumber);
@@ -447,7 +446,8 @@ final class WatchStream extends Link implements Registration.Feed {
             others.andNot(toldStale);
         }
         long snapshot = coverage.narrow(others);
-        snapshot = Math.min(snapshot, stragglers.bound(others, number -> numbered(number).through()));
+        snapshot = Math.min(
+                snapshot, stragglers.bound(others, number -> numbered(number).through()));
         watcher.report(new StreamProgress(
                 id, Addresses.serverOf(gateway), snapshot, reportedStale, feeding, unreportedResults, except));
         unreportedResults = 0;

@@ -1,32 +1,30 @@
 package io.starling.client.internal.watches;
 
-import io.starling.client.internal.transport.Addresses;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-import io.starling.client.WatchMetrics;
-import io.starling.api.v1.StaleCause;
-import io.starling.client.internal.watches.Freshness.Floors;
 import io.grpc.Status;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Watch;
 import io.starling.client.StarlingException;
 import io.starling.client.StreamProgress;
-import io.starling.client.WatchListener;
+import io.starling.client.WatchMetrics;
 import io.starling.client.internal.gateways.Backoff;
 import io.starling.client.internal.gateways.Directory;
+import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Link;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
+import io.starling.client.internal.watches.Freshness.Floors;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -529,7 +527,8 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
         Map<String, Integer> byPlace = new HashMap<>();
         for (WatchStream stream : streams) {
             // Only once half of the queries have gone, so that a count that wavers moves none.
-            stream.surplus = queries == Team.RETIRED || byPlace.merge(stream.place, 1, Integer::sum) > streamsPerGateway(2 * queries);
+            stream.surplus = queries == Team.RETIRED
+                    || byPlace.merge(stream.place, 1, Integer::sum) > streamsPerGateway(2 * queries);
         }
         long useful = streams.stream()
                 .filter(stream -> stream.isWanted(wanted)
@@ -538,7 +537,9 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
                 .count();
         long missing = queries <= 0 ? 0 : LEAST_STREAMS + queries / QUERIES_PER_EXTRA_STREAM - useful;
         for (String gateway : wanted) {
-            long open = streams.stream().filter(stream -> stream.gateway.equals(gateway)).count();
+            long open = streams.stream()
+                    .filter(stream -> stream.gateway.equals(gateway))
+                    .count();
             for (; open < streamsPerGateway(queries) && missing > 0 && backoff.allows(gateway, now); open++) {
                 open(gateway, gateway);
                 missing--;

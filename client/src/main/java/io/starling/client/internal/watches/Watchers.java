@@ -64,7 +64,8 @@ public final class Watchers implements Watcher.Team {
     private boolean closed;
 
     /** @param loops makes a loop with a name */
-    public Watchers(Function<String, Loop> loops, Loop clock, Directory directory, Settings settings, LongSupplier ownFloor) {
+    public Watchers(
+            Function<String, Loop> loops, Loop clock, Directory directory, Settings settings, LongSupplier ownFloor) {
         this.loops = loops;
         this.clock = clock;
         this.directory = directory;
@@ -126,7 +127,9 @@ public final class Watchers implements Watcher.Team {
 
     @Override
     public synchronized Watcher.@Nullable Relief review(Watcher watcher, boolean isRelieved) {
-        double inListeners = all.stream().mapToDouble(each -> each.standing().metrics().inListeners()).sum();
+        double inListeners = all.stream()
+                .mapToDouble(each -> each.standing().metrics().inListeners())
+                .sum();
         boolean listenersAreLimit = turns != null && inListeners > LISTENERS_FULL;
         double load = watcher.standing().load();
         if (listenersAreLimit && load > 0 && clock.now() - warnedNanos >= WARN_EVERY_NANOS && isLate(watcher)) {
@@ -143,7 +146,8 @@ public final class Watchers implements Watcher.Team {
         retireIfIdle();
         Watcher taker = active.stream()
                 .filter(other -> other != watcher)
-                .min(Comparator.comparingDouble(other -> other.standing().metrics().busy()))
+                .min(Comparator.comparingDouble(
+                        other -> other.standing().metrics().busy()))
                 .orElse(null);
         double takerBusy = taker == null ? 1 : taker.standing().metrics().busy();
         if (!active.contains(watcher)) {
@@ -161,7 +165,8 @@ public final class Watchers implements Watcher.Team {
     }
 
     private static boolean isLate(Watcher watcher) {
-        return watcher.standing().metrics().streams().stream().anyMatch(stream -> stream.lag().toNanos() > Freshness.NANOS / 2);
+        return watcher.standing().metrics().streams().stream()
+                .anyMatch(stream -> stream.lag().toNanos() > Freshness.NANOS / 2);
     }
 
     private Watcher choose(String name) {
@@ -197,7 +202,8 @@ public final class Watchers implements Watcher.Team {
     }
 
     private void retireIfIdle() {
-        double busy = all.stream().mapToDouble(watcher -> watcher.standing().load()).sum();
+        double busy =
+                all.stream().mapToDouble(watcher -> watcher.standing().load()).sum();
         if (busy >= IDLE * (active.size() - 1)) {
             neededNanos = clock.now();
         } else if (clock.now() - neededNanos >= IDLE_NANOS) {

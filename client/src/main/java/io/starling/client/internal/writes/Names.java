@@ -5,6 +5,8 @@ import io.starling.client.internal.gateways.Allowance;
 import io.starling.client.internal.transport.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Names the live writes that wait in this client to a node, which then makes only the results stale that they could change. While a
@@ -19,19 +21,25 @@ final class Names {
     /** A node keeps a name half a second longer, for the pongs that have passed it. */
     private static final long VALID_NANOS = 1_500 * Loop.MILLI;
 
+    /** After this, another node is tried. */
     private static final long ASK_AGAIN_NANOS = 100 * Loop.MILLI;
+
+    /** An offer has at most so many writes at first. That grows while they are taken quickly, so they fill no narrow link. */
+    private static final int LEAST_ROOM = 32;
+
+    private static final int GROWTH = 4;
 
     /** More are overload, which names would only add to. */
     private static final int MOST_WRITES = 20_000;
 
-    /** On a link that is too narrow, nearly every write waits. So new names are a small share of all writes. */
+    /** If the cluster is slow, nearly every write waits. So new names are a small share of all writes. */
     private static final double NAMES_PER_WRITE = 0.05;
 
     private static final double NAMES_PER_TICK = 10;
 
     /** Some writes, as one request. */
     final class Offer {
-        private record Place(NameTimes times, int index) {}
+        private record Place(Submission submission, int index) {}
 
         final List<Write> writes = new ArrayList<>();
 
@@ -46,20 +54,22 @@ final class Names {
             this.sentNanos = sentNanos;
         }
 
-        void onTaken() {
-            places.forEach(place -> place.times.namedNanos[place.index] =
-                    Math.max(place.times.namedNanos[place.index], sentNanos));
-            validUntilNanos = Math.max(validUntilNanos, sentNanos + VALID_NANOS);
+        void onAnswer(boolean taken, long now) {
+            boolean quick = taken && now - sentNanos < ASK_AGAIN_NANOS / 2;
+            room = quick ? Math.max(room, Math.min(Batch.MAX_WRITES, GROWTH * writes.size())) : LEAST_ROOM;
+            if (taken) {
+                places.forEach(place -> place.submission.onNamed(place.index, sentNanos));
+                validUntilNanos = Math.max(validUntilNanos, sentNanos + VALID_NANOS);
+                pausedUntilNanos = 0;
+            }
         }
 
         private boolean isFull() {
-            return writes.size() >= Batch.MAX_WRITES || bytes >= Batch.MAX_BYTES / 2;
+            return writes.size() >= room || bytes >= Batch.MAX_BYTES / 2;
         }
 
         private void add(Submission submission, int index, long waited) {
-            NameTimes times = submission.nameTimes();
-            times.offeredNanos[index] = sentNanos;
-            places.add(new Place(times, index));
+            places.add(new Place(submission, index));
             writes.add(Packing.spelled(submission.sheet(), index));
             bytes += submission.length(index);
             waitedNanos = Math.max(waitedNanos, waited);
@@ -70,6 +80,9 @@ final class Names {
 
     /** No name is valid from then on. */
     private long validUntilNanos;
+
+    private int room = LEAST_ROOM;
+    private long pausedUntilNanos;
 
     void onTick() {
         allowance.earn(NAMES_PER_TICK);
@@ -85,26 +98,26 @@ final class Names {
     }
 
     /** Takes the batches whose writes count against results. Returns what is to be sent now. */
-    List<Offer> due(List<Batch> batches, long now) {
-        List<Batch> old = batches.stream()
-                .filter(batch -> batch.triedNanos(Batch.NEVER) <= now - DUE_NANOS)
+    Optional<Offer> due(Stream<Batch> batches, long now) {
+        List<Batch> old = batches.filter(batch -> batch.triedNanos(Batch.NEVER) <= now - DUE_NANOS)
                 .toList();
-        List<Offer> offers = new ArrayList<>();
-        if (old.stream().mapToLong(Batch::size).sum() > MOST_WRITES) {
-            return offers;
+        if (now < pausedUntilNanos || old.stream().mapToLong(Batch::size).sum() > MOST_WRITES) {
+            return Optional.empty();
         }
+        var offer = new Offer(now);
         for (Batch batch : old) {
             batch.forEach((submission, index) -> {
                 long waited = now - Math.max(batch.triedNanos(Batch.NEVER), submission.submittedNanos);
-                if (waited >= DUE_NANOS && isToBeOffered(submission.nameTimes(), index, now)) {
-                    if (offers.isEmpty() || offers.get(offers.size() - 1).isFull()) {
-                        offers.add(new Offer(now));
-                    }
-                    offers.get(offers.size() - 1).add(submission, index, isNamed(submission, index, now) ? 0 : waited);
+                if (waited >= DUE_NANOS && !offer.isFull() && isToBeOffered(submission.namedNanos(index), now)) {
+                    offer.add(submission, index, isNamed(submission, index, now) ? 0 : waited);
                 }
             });
         }
-        return offers;
+        if (offer.writes.isEmpty()) {
+            return Optional.empty();
+        }
+        pausedUntilNanos = now + ASK_AGAIN_NANOS;
+        return Optional.of(offer);
     }
 
     /** From when results lack the batch's oldest write that is not named, or never. */
@@ -125,19 +138,15 @@ final class Names {
 
     /** The same for one write that is given up. If it is named, it is late only once its name is due again. */
     static long triedNanos(Submission submission, int index, long triedNanos, long now) {
-        return isNamed(submission, index, now) ? submission.nameTimes().namedNanos[index] + RENEW_NANOS : triedNanos;
+        return isNamed(submission, index, now) ? submission.namedNanos(index) + RENEW_NANOS : triedNanos;
     }
 
-    private boolean isToBeOffered(NameTimes times, int index, long now) {
-        if (times.offeredNanos[index] != 0 && now - times.offeredNanos[index] < ASK_AGAIN_NANOS) {
-            return false;
-        }
-        long namedNanos = times.namedNanos[index];
+    private boolean isToBeOffered(long namedNanos, long now) {
         return isValid(namedNanos, now) ? now - namedNanos >= RENEW_NANOS : allowance.spend(1, 2 * MOST_WRITES);
     }
 
     private static boolean isNamed(Submission submission, int index, long now) {
-        return submission.nameTimes != null && isValid(submission.nameTimes.namedNanos[index], now);
+        return isValid(submission.namedNanos(index), now);
     }
 
     private static boolean isValid(long namedNanos, long now) {

@@ -1,8 +1,8 @@
 package io.starling.client.internal.writes;
 
-import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
+import io.starling.api.v1.StaleCause;
 import io.starling.client.internal.transport.Loop;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;

@@ -1,10 +1,10 @@
 package io.starling.client.internal.writes;
 
-import org.jspecify.annotations.Nullable;
 import io.starling.api.rows.Sheet;
 import io.starling.client.WriteResults;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The writes of one call, as the rows of a sheet, so that the caller's objects can die young. */
 public final class Submission {
@@ -28,8 +28,7 @@ public final class Submission {
     private final long[] idHashes;
     int unsettled;
 
-    /** Only once a write has waited for long. */
-    @Nullable NameTimes nameTimes;
+    private long @Nullable [] namedNanos;
 
     /** It reads the page until {@link #release}. */
     public Submission(WritePage page, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
@@ -51,9 +50,14 @@ public final class Submission {
         return size;
     }
 
-    NameTimes nameTimes() {
-        nameTimes = nameTimes == null ? new NameTimes(size) : nameTimes;
-        return nameTimes;
+    /** When the last request was sent by which a node took the write's name, or 0. */
+    long namedNanos(int index) {
+        return namedNanos == null ? 0 : namedNanos[index];
+    }
+
+    void onNamed(int index, long sentNanos) {
+        namedNanos = namedNanos == null ? new long[size] : namedNanos;
+        namedNanos[index] = Math.max(namedNanos[index], sentNanos);
     }
 
     Sheet sheet() {

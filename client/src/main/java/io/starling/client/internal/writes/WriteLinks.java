@@ -1,9 +1,5 @@
 package io.starling.client.internal.writes;
 
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.HashMap;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.starling.api.WriteHeaders;
@@ -28,6 +24,7 @@ import io.starling.client.internal.transport.Slices;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +32,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -240,7 +240,8 @@ final class WriteLinks {
     /** Offers a gateway the dropped writes that only a node can judge, unless one has yet to answer for the last. */
     void handOver(DroppedWrites dropped) {
         long now = loop.now();
-        if (dropped.triedNanos() > now - Names.DUE_NANOS || links.stream().anyMatch(link -> link.handsOver && link.isLive(now))) {
+        if (dropped.triedNanos() > now - Names.DUE_NANOS
+                || links.stream().anyMatch(link -> link.handsOver && link.isLive(now))) {
             return;
         }
         // A node that takes no names would make the whole space stale, so the caller gets more time to make them good.
@@ -252,11 +253,11 @@ final class WriteLinks {
     }
 
     /** Asks for the writes that are due to be named, if a gateway can take them that has answered for the last. */
-    void name(Supplier<List<Names.Offer>> due) {
+    void name(Supplier<Optional<Names.Offer>> due) {
         long now = loop.now();
         List<WriteLink> able = offerable(link -> link.takesNames && link.offers.isEmpty() && link.hasRoom(), now);
-        for (Names.Offer offer : able.isEmpty() ? List.<Names.Offer>of() : due.get()) {
-            able.get(++offersMade % able.size()).name(offer, now);
+        if (!able.isEmpty()) {
+            due.get().ifPresent(offer -> able.get(++offersMade % able.size()).name(offer, now));
         }
     }
 
@@ -482,8 +483,8 @@ final class WriteLinks {
                     .setWaitingMs(1 + toMillis(some.waitedNanos))
                     .setSent(clock.millisAt(now));
             offer(request, now, reply -> {
+                some.onAnswer(reply.getTakenOver(), loop.now());
                 if (reply.getTakenOver()) {
-                    some.onTaken();
                     onNamed(some.waitedNanos + loop.now() - now);
                 }
             });
@@ -491,7 +492,8 @@ final class WriteLinks {
 
         private void offer(WriteRequest.Builder request, long now, Consumer<WriteReply> whenAnswered) {
             offers.put(++lastNumber, whenAnswered);
-            send(Slices.of(tellMissing(request.setNumber(lastNumber), now).build().toByteArray()));
+            send(Slices.of(
+                    tellMissing(request.setNumber(lastNumber), now).build().toByteArray()));
         }
 
         /** The new word goes out at once, since pongs wait for the last. */

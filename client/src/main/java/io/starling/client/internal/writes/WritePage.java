@@ -1,11 +1,11 @@
 package io.starling.client.internal.writes;
 
-import java.util.function.Consumer;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** The memory of a {@code WriteBuffer}, which it lends to its submissions in place of a copy. */
 public final class WritePage {

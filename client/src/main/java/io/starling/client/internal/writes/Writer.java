@@ -295,7 +295,7 @@ public final class Writer implements WriteLinks.Listener {
         names.onTick();
         if (live && !overload.lasts(now)) {
             links.handOver(dropped);
-            links.name(() -> names.due(openBatches().toList(), now));
+            links.name(() -> names.due(openBatches(), now));
         }
     }
 
@@ -397,7 +397,8 @@ public final class Writer implements WriteLinks.Listener {
             if (stopped != null) {
                 onDenied(stopped);
             } else if (maySend(ready.element(), now)
-                    && links.send(ready.element(), live ? Math.max(0, now - names.triedNanos(ready.element(), now)) : 0)) {
+                    && links.send(
+                            ready.element(), live ? Math.max(0, now - names.triedNanos(ready.element(), now)) : 0)) {
                 noteWait(heldNanos(ready.remove(), now), now);
             } else if (isOverdue(ready.element(), now)) {
                 giveUp(ready.remove(), now);
@@ -568,7 +569,8 @@ public final class Writer implements WriteLinks.Listener {
     /** A gateway that has failed the write may be one that nobody hears, so it counts here too. */
     private void drop(Batch from, Submission submission, int index, WriteDetail cause, long triedNanos, long now) {
         if (live && !from.findsNoRoom && now != DENIED) {
-            dropped.add(submission, index, from.failures > 0, Names.triedNanos(submission, index, triedNanos, now), now);
+            dropped.add(
+                    submission, index, from.failures > 0, Names.triedNanos(submission, index, triedNanos, now), now);
         }
         settle(submission, index, Outcome.REFUSED, 0, cause);
     }
