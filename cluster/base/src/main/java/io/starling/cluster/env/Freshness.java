@@ -28,6 +28,12 @@ public final class Freshness {
     /** A stream stops waiting for its late queries, so that the others' next progress is still fresh. */
     public static final long AWAITED_NANOS = STALE_NANOS - MILLISECONDS.toNanos(60);
 
+    /** A failed write goes into its node's list, so that the gateways know where its object is before it is overdue. */
+    public static final long LISTED_NANOS = MILLISECONDS.toNanos(150);
+
+    /** A result waits this long at most for the lists to reach its snapshot. */
+    public static final long LIST_WAIT_NANOS = MILLISECONDS.toNanos(100);
+
     /** Senders keep no more writes unanswered than take this long. */
     public static final long CREDIT_NANOS = PROMISED_NANOS / 2;
 

@@ -15,7 +15,7 @@ public final class Kinds {
             case MAP_PULL -> "maps";
             case BUNDLE -> "relayed";
             case CUTS, CONSENSUS -> "cuts";
-            case SIEVE, WORDS -> "tickets";
+            case SIEVE, WORDS, LATE -> "tickets";
             default -> "other";
         };
     }

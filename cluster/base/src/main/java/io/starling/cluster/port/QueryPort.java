@@ -53,6 +53,11 @@ public interface QueryPort {
             return true;
         }
 
+        /** Whether it may be told the ids of other callers' late writes. */
+        default boolean isShownIds() {
+            return false;
+        }
+
         /** The gateway has closed the stream, and the subscriber should go to another. */
         void ended(String reason);
     }

@@ -20,6 +20,11 @@ public interface Reply<T> {
         return false;
     }
 
+    /** Whether the caller may be told the ids of other callers' late writes. */
+    default boolean isShownIds() {
+        return false;
+    }
+
     static <T> Reply<T> of(Consumer<T> onDone, Consumer<String> onUnavailable) {
         return new Reply<>() {
             @Override

@@ -48,6 +48,7 @@ public final class Writes {
     private long waitingNanos;
     private long holdingNanos;
     private long sender;
+ private String senderName = "";
 
     /** Only a packed request has one. Its run lies in the range that follows. */
     private @Nullable Legend legend;
@@ -146,6 +147,7 @@ public final class Writes {
     public Writes copy() {
         var copy = new Writes(Arrays.copyOf(bytes, length), length);
         copy.restricted = restricted;
+ copy.senderName = senderName;
         return copy;
     }
 
@@ -209,6 +211,16 @@ public final class Writes {
 
     public boolean isByOperator() {
         return byOperator;
+    }
+
+    /** Takes the name that its sender has given itself. */
+    public Writes sentBy(String name) {
+        senderName = name;
+        return this;
+    }
+
+    public String senderName() {
+        return senderName;
     }
 
     public Writes withCopies(Copies possible) {

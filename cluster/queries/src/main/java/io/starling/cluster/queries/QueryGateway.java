@@ -152,6 +152,10 @@ final class QueryGateway implements Actor {
             case CUT -> onCut(message.getCut());
             case REPORT -> onReport(message.getReport());
             case SIEVE -> newsDue |= warnings.onWord(from, message);
+            case LATE -> {
+                timeline.lists.onList(from, message.getLate());
+                newsDue = true;
+            }
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {
                 if (message.getLedger().hasFences()) {

@@ -9,14 +9,25 @@ final class ClearCut {
     private long nanos;
     private Map<String, Long> ofSpaces;
 
+    /** The same but for the writes that are in lists. */
+    private Map<String, Long> ofUnlisted;
+
     ClearCut(ClearTimes times) {
         nanos = times.getNanos();
         ofSpaces = times.getNanosOfSpacesCount() == 0 ? Map.of() : new HashMap<>(times.getNanosOfSpacesMap());
+        ofUnlisted = ofSpaces.isEmpty() ? Map.of() : new HashMap<>(ofSpaces);
+        if (!ofUnlisted.isEmpty()) {
+            times.getUnlistedMap()
+                    .forEach((space, unlisted) -> ofUnlisted.put(space, times.getMadeNanos() - unlisted.getAgeNanos()));
+        }
     }
 
     long nanos(String space) {
-        Long own = ofSpaces.get(space);
-        return (own != null && own - nanos < 0) ? own : nanos;
+        return earlier(ofSpaces, space);
+    }
+
+    long unlistedNanos(String space) {
+        return earlier(ofUnlisted, space);
     }
 
     /** This snapshot lacks whatever a later one does. Returns by how much its times have gone back in all. */
@@ -32,5 +43,23 @@ final class ClearCut {
             }
         }
         return fallNanos;
+    }
+
+    /** The same for the other times. Returns whether any has gone back. */
+    boolean lowerUnlistedTo(ClearCut later) {
+        boolean fell = false;
+        for (Map.Entry<String, Long> space : later.ofUnlisted.entrySet()) {
+            if (unlistedNanos(space.getKey()) - space.getValue() > 0) {
+                ofUnlisted = ofUnlisted.isEmpty() ? new HashMap<>() : ofUnlisted;
+                ofUnlisted.put(space.getKey(), space.getValue());
+                fell = true;
+            }
+        }
+        return fell;
+    }
+
+    private long earlier(Map<String, Long> bySpace, String space) {
+        Long own = bySpace.get(space);
+        return (own != null && own - nanos < 0) ? own : nanos;
     }
 }

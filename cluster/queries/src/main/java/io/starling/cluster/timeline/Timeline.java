@@ -1,5 +1,7 @@
 package io.starling.cluster.timeline;
 
+import io.starling.cluster.wire.Unlisted;
+import io.starling.api.v1.StaleCause;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.starling.cluster.cuts.Lease;
@@ -24,6 +26,7 @@ public final class Timeline implements Follows.Cuts {
 
     public final Lease lease;
     public final Accounts spaces;
+ public final LateLists lists;
 
     private final Env env;
 
@@ -57,6 +60,7 @@ public final class Timeline implements Follows.Cuts {
         this.env = env;
         pongsMisleadUntilNanos = env.nanos();
         lease = new Lease(env::nanos);
+ lists = new LateLists(env, this);
     }
 
     public void onCut(Cut cut) {
@@ -79,6 +83,7 @@ public final class Timeline implements Follows.Cuts {
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
         watermarks.add(new Watermarks(cut.getWatermarkFrom(), Map.copyOf(cut.getWatermarkNanosMap())));
         onClear(cut.getClear());
+ lists.onCut(cut.getSnapshot(), cut.getClear());
     }
 
     /** A node that returns may tell of writes from before cuts that were clear without it. */
@@ -88,9 +93,10 @@ public final class Timeline implements Follows.Cuts {
         int last = clear.size() - 1;
         for (int earlier = last; earlier >= 0; earlier--) {
             long fallNanos = clear.get(earlier).lowerTo(newest);
+ boolean fell = clear.get(earlier).lowerUnlistedTo(newest);
             if (fallNanos > Freshness.PROMISED_NANOS - Freshness.STALE_NANOS) {
                 pongsMisleadUntilNanos = env.nanos() + 2 * Freshness.PROMISED_NANOS;
-            } else if (fallNanos == 0) {
+            } else if (fallNanos == 0 && !fell) {
                 break;
             }
         }
@@ -150,6 +156,11 @@ public final class Timeline implements Follows.Cuts {
      * the pong also waits for the sources and for the retries of failed writes, unless the ping is so old that it can make nothing fresh.
      */
     public long answersPingsThrough(int space, long snapshot, long nowNanos) {
+        return answersPingsThrough(space, snapshot, strict(nowNanos), nowNanos);
+    }
+
+    /** The same for a pong that passes the listed writes which are due. */
+    public long answersPingsThrough(int space, long snapshot, Leave leave, long nowNanos) {
         int cut = cutsThrough(snapshot) - 1;
         long sourcesNanos = cut < 0
                 ? 0
@@ -157,21 +168,71 @@ public final class Timeline implements Follows.Cuts {
                         nowNanos - watermarkNanos(space, cut), nowNanos - watermarkNanos(space, snapshots.size() - 1));
         long ageNanos = ageNanos(snapshot, nowNanos);
         long triedNanos = cut < 0 ? 0 : clearAgeNanos(space, cut, nowNanos);
+        if (cut >= 0 && leave.covers(snapshot)) {
+            triedNanos = Math.min(triedNanos, Math.max(unlistedAgeNanos(space, cut, nowNanos), nowNanos - leave.dueNanos()));
+        }
         long awaitedNanos = Math.max(sourcesNanos, triedNanos);
         return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, Freshness.PROMISED_NANOS));
     }
 
+    /** For a reader that does not look at the lists. */
     public boolean isStale(int space, long snapshot, long nowNanos) {
+        return isStale(space, snapshot, strict(nowNanos), nowNanos);
+    }
+
+    /** Whether all results at the snapshot are stale. If not, those that a due spot touches may be. */
+    public boolean isStale(int space, long snapshot, Leave leave, long nowNanos) {
         return spaces.mayBeDeleted(space, nowNanos)
-                || !isFresh(space, cutsThrough(snapshot) - 1, nowNanos)
+                || !isFresh(space, cutsThrough(snapshot) - 1, snapshot, leave, nowNanos)
                 || lease.refusal(nowNanos).isPresent();
+    }
+
+    /** Why all results at the snapshot are stale. */
+    public StaleCause whyStale(int space, long snapshot, long nowNanos) {
+        int newest = snapshots.size() - 1;
+        String name = spaces.nameOf(space);
+        if (newest < 0 || lease.refusal(nowNanos).isPresent() || spaces.mayBeDeleted(space, nowNanos)) {
+            return Causes.CUT_OFF;
+        } else if (arrivedNanos.topLong() - watermarkNanos(space, newest) > Freshness.STALE_NANOS) {
+            return Causes.source("");
+        }
+        long dueNanos = nowNanos - Freshness.STALE_NANOS;
+        boolean keepsUp = ageNanos(snapshot, nowNanos) <= Freshness.STALE_NANOS && newestClear.getNanos() - dueNanos >= 0;
+        if (keepsUp && lacksWritesBefore(space, snapshot, dueNanos + Freshness.LIST_WAIT_NANOS)) {
+            return Causes.write(newestClear.getUnlistedOrDefault(name, Unlisted.getDefaultInstance()).getSender(), "");
+        }
+        return keepsUp && watermarks.top().nanos.containsKey(space) && snapshot >= warnedBefore ? Causes.source("") : Causes.LATE;
+    }
+
+    /** Whether the snapshot may lack a write that was tried before this time. If not, no spot counts for it. */
+    public boolean lacksWritesBefore(int space, long snapshot, long nanos) {
+        int cut = cutsThrough(snapshot) - 1;
+        return cut < 0 || clearAgeNanos(space, cut, nanos) > 0;
+    }
+
+    /** Whether the newest cut has, or lists, every write that was tried before this time. */
+    public boolean listsWritesBefore(int space, long nanos) {
+        return !clear.isEmpty() && unlistedAgeNanos(space, clear.size() - 1, nanos) <= 0;
+    }
+
+    /** Takes the time before which writes count, which is no earlier than {@link #strict} has it. */
+    public Leave leave(int space, long dueNanos, long nowNanos) {
+        return lists.leave(spaces.nameOf(space), space, dueNanos, nowNanos);
+    }
+
+    public static Leave strict(long nowNanos) {
+        return Leave.none(nowNanos - Freshness.STALE_NANOS);
+    }
+
+    private long unlistedAgeNanos(int space, int cut, long nowNanos) {
+        return nowNanos - clear.get(cut).unlistedNanos(spaces.nameOf(space));
     }
 
     /** Whether cuts come in time, and say that even their own snapshot is stale. All gateways get the same cuts. */
     public boolean isStaleEverywhere(int space, long nowNanos) {
         return !snapshots.isEmpty()
                 && nowNanos - askedNanos < Freshness.STALE_NANOS
-                && !isFresh(space, snapshots.size() - 1, askedNanos)
+                && !isFresh(space, snapshots.size() - 1, snapshots.topLong(), strict(askedNanos), askedNanos)
                 && lease.refusal(nowNanos).isEmpty();
     }
 
@@ -182,12 +243,13 @@ public final class Timeline implements Follows.Cuts {
     }
 
     /** Snapshots before this one are too old to be fresh. */
-    public long freshFrom(int space, long nowNanos) {
-        int cut = snapshots.size();
-        while (isFresh(space, cut - 1, nowNanos)) {
+    public long freshFrom(int space, Leave leave, long nowNanos) {
+        int cuts = cutsThrough(leave.through());
+        int cut = cuts;
+        while (cut > 0 && isFresh(space, cut - 1, snapshots.getLong(cut - 1), leave, nowNanos)) {
             cut--;
         }
-        return cut == snapshots.size() ? Long.MAX_VALUE : snapshots.getLong(cut);
+        return cut == cuts ? Long.MAX_VALUE : snapshots.getLong(cut);
     }
 
     public boolean haveCutsStopped(long nowNanos) {
@@ -212,17 +274,19 @@ public final class Timeline implements Follows.Cuts {
         return warnedBefore;
     }
 
-    /** Whether overload or a fault has made some live write late. */
+    /** Whether overload or a fault has made some live write late, and with it a whole space stale. */
     public boolean hasOverdueWrites() {
-        return newestClear.getOverdue();
+        return newestClear.getOverdue() && !newestClear.getAllListed();
     }
 
     /** The newest watermark counts too, since a source that was registered later may have been behind already. */
-    private boolean isFresh(int space, int cut, long nowNanos) {
+    private boolean isFresh(int space, int cut, long snapshot, Leave leave, long nowNanos) {
         return cut >= 0
                 && snapshots.getLong(cut) >= warnedBefore
                 && nowNanos - coveredNanos.getLong(cut) <= Freshness.STALE_NANOS
-                && clearAgeNanos(space, cut, nowNanos) <= Freshness.STALE_NANOS
+                && (leave.covers(snapshot)
+                        ? unlistedAgeNanos(space, cut, nowNanos) <= Freshness.STALE_NANOS
+                        : clearAgeNanos(space, cut, nowNanos) <= Math.min(Freshness.STALE_NANOS, nowNanos - leave.dueNanos()))
                 && nowNanos - watermarkNanos(space, cut) <= Freshness.PROMISED_NANOS
                 && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= Freshness.PROMISED_NANOS;
     }

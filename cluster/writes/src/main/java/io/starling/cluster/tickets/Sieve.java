@@ -1,5 +1,8 @@
 package io.starling.cluster.tickets;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.function.Consumer;
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
@@ -36,6 +39,13 @@ public final class Sieve {
 
     /** So asking speeds up only while most are found, and costs about as much as the refused writes did. */
     private static final int ASKS_PER_FIND = 2;
+
+    /** Beside its finds, it earns so many messages in a tick, however many nodes there are. Questions gather meanwhile. */
+    private static final int MESSAGES_PER_TICK = 5;
+
+    private static final int MOST_SAVED_MESSAGES = 64;
+    private static final int FINDS_PER_MESSAGE = 32;
+    private static final int MOST_GATHERED_QUESTIONS = 8192;
 
     /** Each space has its own, so that writes which stay missing in one hold up no other. */
     private static final class Window {
@@ -82,6 +92,11 @@ public final class Sieve {
     private final Map<Address, Long> finds = new HashMap<>();
 
     private final Map<Address, SieveMessage.Builder> questions = new LinkedHashMap<>();
+    /** Questions that are put once, oldest first. */
+    private final Long2ObjectLinkedOpenHashMap<Question> singles = new Long2ObjectLinkedOpenHashMap<>();
+
+    private Consumer<Question> onFound = question -> {};
+    private double messages = MOST_SAVED_MESSAGES;
     private long found;
     private long lastToken;
 
@@ -95,12 +110,31 @@ public final class Sieve {
         lastToken = env.incarnation();
     }
 
+    /** Takes what hears of each write that the ledger has. */
+    void whenFound(Consumer<Question> listener) {
+        onFound = listener;
+    }
+
+    /** Puts a question out of turn, with the next tick. Each attempt goes to another copy. */
+    void askOnce(String space, Question question, int attempt) {
+        List<Address> ways = waysFor(question);
+        singles.put(++lastToken, question);
+        if (singles.size() > MOST_GATHERED_QUESTIONS) {
+            singles.removeFirst();
+        }
+        ask(attempt == 0 ? best(ways) : ways.get(attempt % Math.max(1, ways.size() - 1)), lastToken, space, question);
+    }
+
     public void tick() {
         long now = env.nanos();
+        earn(MESSAGES_PER_TICK);
         List<String> spaces = voice.book.spacesWithFailures();
         windows.keySet().retainAll(Set.copyOf(spaces));
-        spaces.forEach(
-                space -> windows.computeIfAbsent(space, Window::new).overdue.clear());
+        if (spaces.isEmpty()) {
+            singles.clear();
+            questions.clear();
+        }
+        spaces.forEach(space -> windows.computeIfAbsent(space, Window::new).overdue.clear());
         List<Asked> all = new ArrayList<>(asked.values());
         all.sort(Comparator.comparing(each -> each.question.ticket(), TicketBook.OLDEST_FIRST));
         for (Asked each : all) {
@@ -122,7 +156,8 @@ public final class Sieve {
     /** Returns whether a ticket has closed. */
     public boolean onFindings(Address from, SieveMessage findings) {
         for (MissingWrite missing : findings.getMissingList()) {
-            Asked each = asked.get(missing.getToken());
+            singles.remove(missing.getToken());
+ Asked each = asked.get(missing.getToken());
             if (each != null && !from.node().equals(agent.node())) { // The node's own copy may be cut off with it.
                 each.answeredNanos = env.nanos();
             }
@@ -131,11 +166,16 @@ public final class Sieve {
         Map<Window, Integer> counts = new LinkedHashMap<>();
         for (long token : findings.getFoundList()) {
             Asked each = asked.get(token);
+            Question question = each == null ? singles.remove(token) : each.question;
             if (each != null) {
                 forget(each);
-                voice.book.onFound(each.question);
-                closed |= each.question.ticket().isClosed();
                 counts.merge(each.window, ASKS_PER_FIND, Integer::sum);
+            }
+            if (question != null) {
+                voice.book.onFound(question);
+                onFound.accept(question);
+                closed |= question.ticket().isClosed();
+                earn(1.0 / FINDS_PER_MESSAGE);
                 finds.put(from.slot() == Address.LEDGER ? from : agent, ++found);
             }
         }
@@ -193,38 +233,53 @@ public final class Sieve {
     /** Asks all copies, so that one which is lost or behind costs no time. */
     private void probe(Asked about) {
         boolean isUnanswered = env.nanos() - about.answeredNanos >= 2 * TICK_NANOS;
-        waysFor(about).stream()
-                .filter(way -> isUnanswered || !way.equals(agent))
+        waysFor(about.question).stream().filter(way -> isUnanswered || !way.equals(agent))
                 .forEach(way -> ask(way, about));
     }
 
     private void askTheBest(Asked about) {
-        waysFor(about).stream()
-                .max(Comparator.comparing(way -> finds.getOrDefault(way, 0L)))
-                .ifPresent(way -> ask(way, about));
+        ask(best(waysFor(about.question)), about);
     }
 
-    private List<Address> waysFor(Asked about) {
+    private Address best(List<Address> ways) {
+        return Collections.max(ways, Comparator.comparing(way -> finds.getOrDefault(way, 0L)));
+    }
+
+    private List<Address> waysFor(Question question) {
         List<Address> ways = new ArrayList<>();
-        copies.apply(about.question.write().shard()).forEach(node -> ways.add(new Address(node, Address.LEDGER)));
+        copies.apply(question.write().shard()).forEach(node -> ways.add(new Address(node, Address.LEDGER)));
         ways.add(agent);
         return ways;
     }
 
     private void ask(Address way, Asked about) {
         about.askedNanos = env.nanos();
-        questions
-                .computeIfAbsent(way, unused -> SieveMessage.newBuilder().setGrowthLimit(growthLimit.getAsInt()))
-                .addQuestions(SieveQuestion.newBuilder()
-                        .setToken(about.token)
-                        .setShard(about.question.write().shard())
-                        .setRow(about.question.write().row())
-                        .setSpace(about.window.space)
-                        .setTried(voice.clock.micros(about.question.ticket().triedNanos)));
+        ask(way, about.token, about.window.space, about.question);
     }
 
+    private void ask(Address way, long token, String space, Question question) {
+        SieveMessage.Builder gathered = questions.computeIfAbsent(
+                way, unused -> SieveMessage.newBuilder().setGrowthLimit(growthLimit.getAsInt()));
+        if (gathered.getQuestionsCount() < MOST_GATHERED_QUESTIONS) {
+            gathered.addQuestions(SieveQuestion.newBuilder()
+                    .setToken(token)
+                    .setShard(question.write().shard())
+                    .setRow(question.write().row())
+                    .setSpace(space)
+                    .setTried(voice.clock.micros(question.ticket().triedNanos)));
+        }
+    }
+
+    private void earn(double more) {
+        messages = Math.min(MOST_SAVED_MESSAGES, messages + more);
+    }
+
+    /** Sends those that have waited longest. */
     private void flush() {
-        questions.forEach((way, question) -> put(env, way, question));
-        questions.clear();
+        for (var each = questions.entrySet().iterator(); each.hasNext() && messages >= 1; messages--) {
+            Map.Entry<Address, SieveMessage.Builder> first = each.next();
+            put(env, first.getKey(), first.getValue());
+            each.remove();
+        }
     }
 }

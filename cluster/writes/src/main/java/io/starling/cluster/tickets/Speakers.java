@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.wire.Unlisted;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -178,7 +179,7 @@ public final class Speakers {
             inherit(state);
         }
         plannedNanos = nowNanos;
-        ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time);
+        ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time).setAllListed(true);
         speakers.values().forEach(speaker -> add(speaker, notice, commit, nowNanos));
         if (!hasMajority) {
             // The last leader may have been cut off too, so this one clears no more than that did.
@@ -201,6 +202,7 @@ public final class Speakers {
                 lateStandbys.add(node);
             }
         });
+        notice.setAllListed(notice.getOverdue() && notice.getAllListed() && notice.getAgeNanos() < Freshness.GRACE_NANOS);
         commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
         return notice;
     }
@@ -245,6 +247,7 @@ public final class Speakers {
                 long ownNanos = wordAgeNanos + space.getAgeNanos();
                 String name = space.getName();
                 notice.putAgesOfSpaces(name, Math.max(ownNanos, notice.getAgesOfSpacesOrDefault(name, 0)));
+                addUnlisted(space, awaited, wordAgeNanos, notice);
                 speaker.failing |= !space.getLimited() && ownNanos >= Freshness.GRACE_NANOS;
                 kept = kept == null
                         ? commit.addWordsBuilder().mergeFrom(speaker.word).clearSpaces()
@@ -254,6 +257,21 @@ public final class Speakers {
         }
         speaker.late = speaker.failing || ageNanos >= Freshness.GRACE_NANOS;
         notice.setOverdue(notice.getOverdue() || speaker.late);
+    }
+
+    /** The list of a node that has fallen silent no longer follows its objects, and so counts for nothing. */
+    private static void addUnlisted(SpaceWord space, boolean awaited, long wordAgeNanos, ClearNotice.Builder notice) {
+        Unlisted own = awaited && space.hasUnlisted()
+                ? space.getUnlisted()
+                : Unlisted.newBuilder().setAgeNanos(space.getAgeNanos()).setSender(space.getSender()).build();
+        long ageNanos = wordAgeNanos + own.getAgeNanos();
+        Unlisted.Builder all = notice.getUnlistedOrDefault(space.getName(), Unlisted.getDefaultInstance()).toBuilder()
+                .addAllEditions(own.getEditionsList());
+        if (ageNanos >= all.getAgeNanos()) {
+            all.setAgeNanos(ageNanos).setSender(own.getSender());
+        }
+        notice.putUnlisted(space.getName(), all.build())
+                .setAllListed(notice.getAllListed() && (space.getLimited() || ageNanos < Freshness.GRACE_NANOS));
     }
 
     private static long clearedTime(ClusterState state) {

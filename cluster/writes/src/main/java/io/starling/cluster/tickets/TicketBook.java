@@ -1,5 +1,7 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.wire.SpaceWord;
+import io.starling.cluster.wire.Edition;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets;
@@ -45,6 +47,14 @@ public final class TicketBook {
         /** Those with rows that the sieve has yet to take. */
         final TreeSet<Entry> unasked = new TreeSet<>(OLDEST_FIRST);
 
+        /** The failed ones that are in no edition of the node's list, and those of them that it has yet to take. */
+        final TreeSet<Entry> unlisted = new TreeSet<>(OLDEST_FIRST);
+
+        final TreeSet<Entry> untaken = new TreeSet<>(OLDEST_FIRST);
+
+        /** It has all the other failed ones. */
+        Edition edition = Edition.getDefaultInstance();
+
         /** The failed ones again. */
         final TreeSet<Entry> lapsing = new TreeSet<>((one, other) -> one.lapseNanos != other.lapseNanos
                 ? Long.signum(one.lapseNanos - other.lapseNanos)
@@ -54,7 +64,8 @@ public final class TicketBook {
         Entry overflow;
 
         long bytes;
-        long usedNanos;
+long untakenBytes;
+ long usedNanos;
         long limitedUntilNanos;
     }
 
@@ -63,14 +74,14 @@ public final class TicketBook {
         private final Page page;
         private final long number = ++numbered;
         final long triedNanos;
-        private long lapseNanos;
+ volatile String sender;
+ private long lapseNanos;
         private volatile boolean failed;
         private volatile boolean closed;
         private @Nullable FailedRows rows;
         private int charged;
 
-        private Entry(Page page, long triedNanos) {
-            this.page = page;
+        private Entry(Page page, long triedNanos, String sender) { this.sender = sender; this.page = page;
             this.triedNanos = triedNanos;
         }
 
@@ -88,6 +99,15 @@ public final class TicketBook {
             TicketBook.this.fail(this, new FailedRows(writes), untilNanos);
         }
 
+        public String sender() {
+            return sender;
+        }
+
+        /** For one that was opened before its request had been read. */
+        public void setSender(String name) {
+            sender = name;
+        }
+
         public boolean hasFailed() {
             return failed;
         }
@@ -98,15 +118,20 @@ public final class TicketBook {
     }
 
     /** A write that the ledger should be asked about. */
-    record Question(Entry ticket, FailedRow write) {}
+    record Question(Entry ticket, int index, FailedRow write) {}
 
     public TicketBook(Env env) {
         this.env = env;
         mostBytes = Math.min(MOST_BYTES, env.room().limitBytes() / ROOM_PARTS);
     }
 
-    public synchronized Entry open(String space, long triedNanos) {
-        return open(pageOf(space), triedNanos);
+    public Entry open(String space, long triedNanos) {
+        return open(space, triedNanos, "");
+    }
+
+    /** Takes the name that the writes' sender has given itself. */
+    public synchronized Entry open(String space, long triedNanos, String sender) {
+        return open(pageOf(space), triedNanos, sender);
     }
 
     /** The space's own limits have just refused writes. */
@@ -134,11 +159,16 @@ public final class TicketBook {
             if ((page.failed.isEmpty() && ageNanos < USUAL_NANOS) || space.equals(Tickets.EVERY_SPACE)) {
                 word.setAgeNanos(Math.max(word.getAgeNanos(), ageNanos));
             } else {
-                word.addSpacesBuilder()
-                        .setName(space)
+                SpaceWord.Builder own = word.addSpacesBuilder().setName(space).setSender(oldestSender(page.open, page.failed))
                         .setAgeNanos(ageNanos)
                         .setLeftNanos(leftNanos(page, now))
                         .setLimited(page.limitedUntilNanos - now > 0);
+                if (page.unlisted.size() < page.failed.size()) {
+                    own.getUnlistedBuilder()
+                            .setAgeNanos(Math.max(ageNanos(page.open, now), ageNanos(page.unlisted, now)))
+                            .setSender(oldestSender(page.open, page.unlisted))
+                            .addEditions(page.edition);
+                }
             }
         });
     }
@@ -183,7 +213,7 @@ public final class TicketBook {
         if (ticket == null || ticket.rows == null) {
             return null;
         }
-        var question = new Question(ticket, ticket.rows.next());
+        Question question = ticket.rows.next(ticket);
         if (ticket.rows.hasNext()) {
             ticket.page.unasked.add(ticket);
         }
@@ -191,9 +221,46 @@ public final class TicketBook {
     }
 
     synchronized void onFound(Question question) {
-        if (question.ticket.rows != null && question.ticket.rows.onFound()) {
+        if (question.ticket.rows != null && question.ticket.rows.onFound(question.index)) {
             close(question.ticket);
         }
+    }
+
+    /**
+     * Gives the missing writes of the space's oldest failed ticket that has rows, once. It gives none if that was tried after this
+     * time, or if the rows of all such tickets take more than so many bytes.
+     */
+    synchronized List<Question> takeForList(String space, long triedByNanos, long mostBytes) {
+        Page page = pages.get(space);
+        if (page == null || page.untaken.isEmpty() || page.untakenBytes > mostBytes) {
+            return List.of();
+        }
+        Entry ticket = page.untaken.first();
+        if (ticket.rows == null || ticket.triedNanos - triedByNanos > 0) {
+            return List.of();
+        }
+        take(ticket);
+        return ticket.rows.unfound(ticket);
+    }
+
+    /** The gateways have been sent that edition, which has all the ticket's missing writes. */
+    synchronized void onListed(Entry ticket, Edition edition) {
+        if (ticket.page.unlisted.remove(ticket)) {
+            ticket.page.edition = edition;
+        }
+    }
+
+    private static void take(Entry ticket) {
+        if (ticket.rows != null && ticket.page.untaken.remove(ticket)) {
+            ticket.page.untakenBytes -= ticket.rows.bytes();
+        }
+    }
+
+    private static String oldestSender(SortedSet<Entry> some, SortedSet<Entry> others) {
+        if (some.isEmpty()) {
+            return others.isEmpty() ? "" : others.first().sender;
+        }
+        return (others.isEmpty() || OLDEST_FIRST.compare(some.first(), others.first()) < 0 ? some : others).first().sender;
     }
 
     /** An overdue ticket that is still open fails if its node falls silent. */
@@ -221,8 +288,7 @@ public final class TicketBook {
         return page;
     }
 
-    private Entry open(Page page, long triedNanos) {
-        var ticket = new Entry(page, triedNanos);
+    private Entry open(Page page, long triedNanos, String sender) { var ticket = new Entry(page, triedNanos, sender);
         page.open.add(ticket);
         return ticket;
     }
@@ -246,9 +312,8 @@ public final class TicketBook {
             charge(page, size);
             if (rows != null) {
                 page.unasked.add(ticket);
-            }
-        } else {
-            overflow(ticket, lapseNanos);
+ page.untaken.add(ticket);
+ page.untakenBytes += rows.bytes(); } } else { overflow(ticket, lapseNanos);
         }
     }
 
@@ -256,7 +321,7 @@ public final class TicketBook {
         Page page = ticket.page;
         markFailed(ticket, lapseNanos);
         Entry before = (page.overflow == null || page.overflow.closed) ? ticket : page.overflow;
-        Entry merged = open(page, before.triedNanos + Math.min(0, ticket.triedNanos - before.triedNanos));
+        Entry merged = open(page, before.triedNanos + Math.min(0, ticket.triedNanos - before.triedNanos), before.sender);
         markFailed(merged, lapseNanos + Math.max(0, before.lapseNanos - lapseNanos));
         close(before);
         close(ticket);
@@ -269,17 +334,20 @@ public final class TicketBook {
         ticket.page.usedNanos = env.nanos();
         ticket.page.open.remove(ticket);
         ticket.page.failed.add(ticket);
+ ticket.page.unlisted.add(ticket);
         ticket.page.lapsing.add(ticket);
     }
 
     private synchronized void close(Entry ticket) {
         if (!ticket.closed) {
             ticket.closed = true;
-            ticket.rows = null;
+ take(ticket);
+ ticket.rows = null;
             ticket.page.open.remove(ticket);
             ticket.page.usedNanos = env.nanos();
             if (ticket.failed) {
                 ticket.page.failed.remove(ticket);
+ ticket.page.unlisted.remove(ticket);
                 ticket.page.lapsing.remove(ticket);
                 ticket.page.unasked.remove(ticket);
                 charge(ticket.page, -ticket.charged);

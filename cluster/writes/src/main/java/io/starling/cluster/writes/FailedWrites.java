@@ -55,6 +55,7 @@ final class FailedWrites implements Tickets {
 
             @Override
             public void fail(Writes writes) {
+ ticket.setSender(writes.senderName());
                 accounts.named(space)
                         .ifPresentOrElse(
                                 account -> onRefused(ticket, space, writes.inSpace(account.number), env.nanos()),
@@ -97,7 +98,7 @@ final class FailedWrites implements Tickets {
 
     /** Not all of the request was let in, so its writes have yet to be checked. */
     void onRefused(String space, Writes request, long triedNanos, long failedNanos) {
-        onRefused(voice.book.open(space, triedNanos), space, request, failedNanos);
+        onRefused(voice.book.open(space, triedNanos, request.senderName()), space, request, failedNanos);
     }
 
     /** Its sender gave it up by then. A renewal is also missing if its mark has expired since the first try. */
@@ -105,8 +106,7 @@ final class FailedWrites implements Tickets {
         onRefused(space, request, failedNanos - Freshness.PROMISED_NANOS, failedNanos);
         if (request.holdingNanos() > request.givenUpNanos() + Freshness.PROMISED_NANOS) {
             fail(
-                    voice.book.open(space, env.nanos() - request.holdingNanos()),
-                    space,
+                    voice.book.open(space, env.nanos() - request.holdingNanos(), request.senderName()), space,
                     request,
                     failedNanos + Freshness.LAPSE_NANOS,
                     SortedRows::pickMarks);
@@ -117,8 +117,7 @@ final class FailedWrites implements Tickets {
     void onNamed(String space, Writes request, long sentNanos) {
         long lastsNanos = request.givenUpNanos() == 0 ? 0 : Freshness.LAPSE_NANOS - request.givenUpNanos();
         fail(
-                voice.book.open(space, sentNanos - request.waitingNanos()),
-                space,
+                voice.book.open(space, sentNanos - request.waitingNanos(), request.senderName()), space,
                 request,
                 env.nanos() + Math.max(lastsNanos, NAMED_NANOS),
                 rows -> rows.pick(Masks.ALL));
@@ -162,8 +161,7 @@ final class FailedWrites implements Tickets {
         long wayNanos = piece.request.arrival.earliestNanos() - piece.request.sentNanos;
         if (wayNanos > Freshness.PROMISED_NANOS && piece.broughtNews()) {
             voice.book
-                    .open(piece.request.account.name(), piece.request.sentNanos)
-                    .fail(nowNanos + Math.min(wayNanos + Freshness.GRACE_NANOS, Freshness.LAPSE_NANOS));
+                    .open(piece.request.account.name(), piece.request.sentNanos, ticket.sender()).fail(nowNanos + Math.min(wayNanos + Freshness.GRACE_NANOS, Freshness.LAPSE_NANOS));
         }
         long failedShards = byLedger ? piece.staleShards : Masks.ALL;
         if (failedShards == 0) {

@@ -31,13 +31,13 @@ final class HeldWrites {
         long unnamedNanos = request.heldNanos() < Freshness.GRACE_NANOS ? 0 : request.heldNanos();
         long ageNanos = Math.max(droppedNanos, request.sender() != 0 ? request.holdingNanos() : unnamedNanos);
         if (request.sender() != 0) {
-            replace(new Sender(space, request.sender()), ageNanos, sentNanos, nowNanos);
+            replace(new Sender(space, request.sender()), request.senderName(), ageNanos, sentNanos, nowNanos);
         } else if (ageNanos != 0) {
-            book.open(space, sentNanos - ageNanos).fail(nowNanos + Freshness.PROMISED_NANOS);
+            book.open(space, sentNanos - ageNanos, request.senderName()).fail(nowNanos + Freshness.PROMISED_NANOS);
         }
     }
 
-    private synchronized void replace(Sender sender, long ageNanos, long sentNanos, long nowNanos) {
+    private synchronized void replace(Sender sender, String name, long ageNanos, long sentNanos, long nowNanos) {
         while (!words.isEmpty() && words.values().iterator().next().ticket.isClosed()) {
             words.removeFirst();
         }
@@ -47,7 +47,7 @@ final class HeldWrites {
         }
         words.remove(sender);
         if (ageNanos != 0) {
-            TicketBook.Entry ticket = book.open(sender.space, sentNanos - ageNanos);
+            TicketBook.Entry ticket = book.open(sender.space, sentNanos - ageNanos, name);
             ticket.fail(nowNanos + WORD_NANOS);
             words.put(sender, new Said(sentNanos, ticket));
         }

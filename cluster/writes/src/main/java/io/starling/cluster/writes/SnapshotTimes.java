@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.follows.Follows;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Converts between snapshots and times on this node's clock, so that no promise rests on clocks agreeing. A snapshot was
  * made after the beat that it echoes was sent, and before it was heard of.
  */
-final class SnapshotTimes {
+final class SnapshotTimes implements Follows.Cuts {
     private static final int MOST_KEPT = 500;
     private static final long UNKNOWN_AGE_NANOS = DAYS.toNanos(1);
     private static final String TRAILING = "The node is far behind the others of its cluster. Try another node.";
@@ -72,7 +73,8 @@ final class SnapshotTimes {
                 .setFrom(notice.getPrevious())
                 .setMadeNanos(madeNanos)
                 .setNanos(madeNanos - clear.getAgeNanos())
-                .setOverdue(clear.getOverdue());
+                .setOverdue(clear.getOverdue())
+.setTime(clear.getTime()).putAllUnlisted(clear.getUnlistedMap()).setAllListed(clear.getAllListed());
         clear.getAgesOfSpacesMap().forEach((space, ageNanos) -> times.putNanosOfSpaces(space, madeNanos - ageNanos));
         return times.build();
     }
@@ -86,9 +88,22 @@ final class SnapshotTimes {
         return !cutOff.isEmpty();
     }
 
-    /** The newest snapshot that has been heard of, or 0. */
-    long newest() {
+    @Override
+    public long newest() {
         return cut.getSnapshot();
+    }
+
+    @Override
+    public long lagNanos(long snapshot, long nowNanos) {
+        long heardNanos = nowNanos;
+        for (Iterator<Moment> older = heard.descendingIterator(); older.hasNext(); ) {
+            Moment moment = older.next();
+            if (moment.snapshot <= snapshot) {
+                break;
+            }
+            heardNanos = moment.nanos;
+        }
+        return nowNanos - heardNanos;
     }
 
     /** A snapshot that was made before this time, or 0. */

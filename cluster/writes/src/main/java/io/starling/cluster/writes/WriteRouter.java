@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.tickets.LateWrites;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
@@ -47,6 +48,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Packers packers;
     private final Entrance entrance;
     private final Sieve sieve;
+ private final LateWrites late;
     private final Voice voice;
     private final FailedWrites failures;
     private final Runnable wake;
@@ -84,7 +86,8 @@ public final class WriteRouter implements Actor, WritePort {
         spaces = new SpaceDesk(env, shardMap);
         sources = new SourceDesk(env, lease, this::wantCut, spaces.accounts::isDeleted);
         failures = new FailedWrites(env, voice, spaces.accounts, packers);
-        var limits = new SpaceLimits(env, spaces.accounts, voice.book);
+        late = new LateWrites(env, voice, spaces.accounts, sieve, times);
+ var limits = new SpaceLimits(env, spaces.accounts, voice.book);
         entrance = new Entrance(env, limits, lease, packers, requests, voice.book, failures, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
@@ -173,6 +176,7 @@ public final class WriteRouter implements Actor, WritePort {
             case CUTS -> onNotice(from, message.getCuts());
             case REPORT -> onReport(message.getReport());
             case SIEVE -> onSieve(from, message.getSieve());
+ case LATE -> late.onAsked(from);
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}
@@ -216,7 +220,8 @@ public final class WriteRouter implements Actor, WritePort {
         if (failures.place()) {
             spaces.wantList();
         }
-        sieve.tick();
+        late.tick();
+ sieve.tick();
         boolean pressing = Speakers.isPressing(voice.word(env.nanos()));
         if (pressing != wasPressing) {
             beats.wantBarrier();
@@ -240,6 +245,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onView(view);
         spaces.onView(view);
         reads.onView(view);
+ late.onView(view);
         boolean moved = shardMap.onShards(view.getShardsList());
         links.onView(view, shardMap);
         if (moved) {
@@ -272,6 +278,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onCut(cut);
         entrance.onCut(cut);
         reads.onCut(cut);
+ late.onCut(cut);
         spaces.onCut(from.node(), cut);
         beats.onNotice(from, notice);
         if (log.awaitsCut()) {
@@ -294,7 +301,9 @@ public final class WriteRouter implements Actor, WritePort {
             log.onReceipt(from.node(), message.getReceipt());
             credit.onLedgerDistance(links.distanceNanos());
             sendHeld();
-        } else if (message.hasSpaces()) {
+        } else if (message.hasFollowReport()) {
+ late.onReport(from.node(), message.getFollowReport());
+ } else if (message.hasSpaces()) {
             spaces.onMessage(from, message.getSpaces());
             if (message.getSpaces().hasTurn()) {
                 sendHeld();

@@ -1,5 +1,9 @@
 package io.starling.cluster.queries.oneshots;
 
+import io.starling.cluster.queries.plans.Extent;
+import io.starling.cluster.queries.plans.Plan;
+import io.starling.api.v1.StaleCause;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedMember;
@@ -62,10 +66,23 @@ final class AnswerParts implements Answers {
     private final long heldBytes;
 
     /** The first change is a reset. */
-    AnswerParts(List<Piece> changes, Search search, long snapshot, boolean stale) {
+    static AnswerParts of(List<Piece> changes, Plan plan, Search search, long snapshot, Verdicts verdicts) {
+        Optional<StaleCause> stale = verdicts.of(snapshot, () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0));
+        return new AnswerParts(changes, search, snapshot, stale);
+    }
+
+    private static float reach(List<Piece> changes, Plan plan, Search search) {
+        var all = new AnswerParts(new ArrayList<>(changes), search, 0, Optional.empty());
+        all.findMore();
+        int members = all.found.size();
+        return Extent.reach(plan, members, members == 0 ? 0 : (float) all.found.get(members - 1).newest.meters);
+    }
+
+    private AnswerParts(List<Piece> changes, Search search, long snapshot, Optional<StaleCause> stale) {
         this.changes = changes;
         ranked = search.isNearest();
-        var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale);
+        var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale.isPresent());
+ stale.ifPresent(answer::setStaleBecause);
         if (search.counts()) {
             read(changes.get(0));
             answer.setCount(reader.count());

@@ -54,12 +54,11 @@ final class Batch implements Audience {
                 .toList();
     }
 
-    /** The newest snapshot from its floor on at which all its queries are exact, or 0. */
-    long commonSnapshot() {
+    /** The newest snapshot from its floor to the top at which all its queries are exact, or 0. */ long commonSnapshot(long top) {
         if (withoutResult > 0 || floor == 0) {
             return 0;
         }
-        long snapshot = Long.MAX_VALUE - 1;
+        long snapshot = top;
         for (int agreed = 0, next = 0; agreed < queries.size() && snapshot >= floor; next++) {
             long latest = queries.get(next % queries.size()).latestBy(snapshot);
             agreed = latest == snapshot ? agreed + 1 : 0;

@@ -48,7 +48,7 @@ final class BatchQuery extends Plan {
     }
 
     /** It is exact at the snapshot. */
-    Answers answer(long snapshot, boolean stale) {
+    Answers answer(long snapshot, Verdicts verdicts) {
         int to = Math.min(changes.size(), Objects.requireNonNull(spanAt(snapshot)).changes);
         while (changes.get(to - 1).snapshot() > snapshot) {
             to--;
@@ -57,7 +57,7 @@ final class BatchQuery extends Plan {
         while (!request.search().counts() && !isReset(changes.get(from))) {
             from--;
         }
-        return new AnswerParts(new ArrayList<>(changes.subList(from, to)), request.search(), snapshot, stale);
+        return AnswerParts.of(new ArrayList<>(changes.subList(from, to)), this, request.search(), snapshot, verdicts);
     }
 
     void add(long snapshot, byte[] change, int offset, int length) {

@@ -79,13 +79,14 @@ public final class Batches {
     public void reply() {
         for (Batch batch : List.copyOf(pending)) {
             plans.publish(batch);
-            long snapshot = batch.commonSnapshot();
+            var verdicts = new Verdicts(timeline, batch.queries.get(0).request.search().space, batch.reply.isShownIds(), env.nanos());
+ long snapshot = batch.commonSnapshot(verdicts.through());
             if (!batch.failure.isEmpty()) {
                 fail(batch, batch.failure);
             } else if (snapshot != 0) {
-                boolean stale = timeline.isStale(batch.queries.get(0).request.search().space, snapshot, env.nanos());
+                
                 List<Answers> answers = batch.queries.stream()
-                        .map(query -> query.answer(snapshot, stale))
+                        .map(query -> query.answer(snapshot, verdicts))
                         .toList();
                 batch.reply.done(answers);
                 finish(batch);

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.oneshots;
 
+import io.starling.cluster.queries.plans.Search;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Answers;
@@ -52,6 +53,7 @@ public final class OneShots implements Audience {
     private final List<OneShot> unstarted = new ArrayList<>();
     private final ArrayDeque<OneShot> awaitingBarrier = new ArrayDeque<>();
     private final ArrayDeque<OneShot> decided = new ArrayDeque<>();
+ private final List<OneShot> awaitingLists = new ArrayList<>();
 
     /** What the unsent answers take, with those of batches. */
     private long answerBytes;
@@ -111,6 +113,8 @@ public final class OneShots implements Audience {
     /** Replies to those whose outcome is known. */
     public void reply() {
         plans.publish(this);
+        decided.addAll(awaitingLists);
+        awaitingLists.clear();
         while (!decided.isEmpty()) {
             OneShot shot = decided.remove();
             if (!shot.failure.isEmpty()) {
@@ -118,15 +122,24 @@ public final class OneShots implements Audience {
             } else if (shot.snapshot != 0 && shot.snapshot < shot.floor) {
                 shot.snapshot = 0;
                 unstarted.add(shot);
-            } else if (shot.snapshot != 0 && shot.floor != 0 && finish(shot)) {
-                long now = env.nanos();
-                seconds.accept((now - shot.arrivedNanos) / 1e9);
-                boolean stale = timeline.isStale(shot.request.search().space, shot.snapshot, now);
-                shot.reply.done(new AnswerParts(shot.changes, shot.request.search(), shot.snapshot, stale));
+            } else if (shot.snapshot != 0 && shot.floor != 0) {
+                answer(shot);
             }
         }
         while (room.isOverdrawn() && !pending.isEmpty()) {
             fail(Collections.max(pending, Comparator.comparingLong(OneShots::bytesOf)), lackOfMemory());
+        }
+    }
+
+    private void answer(OneShot shot) {
+        long now = env.nanos();
+        Search search = shot.request.search();
+        var verdicts = new Verdicts(timeline, search.space, shot.reply.isShownIds(), now);
+        if (shot.snapshot > verdicts.through()) {
+            awaitingLists.add(shot);
+        } else if (finish(shot)) {
+            seconds.accept((now - shot.arrivedNanos) / 1e9);
+            shot.reply.done(AnswerParts.of(shot.changes, shot, search, shot.snapshot, verdicts));
         }
     }
 

@@ -10,6 +10,9 @@ public interface Audience {
     /** Turns the exact result of the query with this number into that at a later snapshot. */
     void onChange(int number, long snapshot, byte[] change, int offset, int length);
 
+    /** Comes before each result of a nearest query, and may before any other: its members, and the distance of the last. */
+    default void onFarthest(int number, int members, double meters) {}
+
     /** Whether its reader keeps the members, so that a move may leave out what has not changed. */
     default boolean takesLeanMoves() {
         return false;

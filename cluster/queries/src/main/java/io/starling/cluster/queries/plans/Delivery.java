@@ -79,12 +79,15 @@ final class Delivery {
         if (verdict == Reach.Verdict.UNCERTAIN) {
             placer.interrupt(plan, snapshot, Upset.WIDENED);
         } else if (merge == null) {
-            deliver(plan, snapshot, bytes, offset, length, false);
+ plan.audience.onFarthest(plan.number, table.count(plan.firstPart), table.lastMeters(plan.firstPart));
+ deliver(plan, snapshot, bytes, offset, length, false);
         } else {
             if (plan.exactAt == 0) {
                 merge.forgetSent();
             }
             merge.diff(plan.search.k, change, member);
+            int members = Math.min(plan.search.k, merge.size());
+            plan.audience.onFarthest(plan.number, members, members == 0 ? 0 : merge.meters(members - 1));
             deliver(plan, snapshot, change.array(), 0, change.size(), false);
             plan.charge();
             // What it needed only to find its first members goes at once, since that saves more than it costs.

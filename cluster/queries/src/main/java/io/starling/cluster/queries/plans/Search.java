@@ -60,6 +60,9 @@ public final class Search {
     final boolean moves;
     final boolean counts;
 
+    /** As {@link Extent#isPlain}. */
+    final boolean isPlain;
+
     /** How many members a nearest query wants, or else 0. */
     final int k;
 
@@ -75,6 +78,7 @@ public final class Search {
         this.moves = moves;
         space = SpacePrefix.spaceOf(query.getFilter());
         counts = query.getCount();
+ isPlain = Extent.isPlain(query);
         byIds = query.hasIds() ? query : null;
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
         aheadSeconds = query.getAheadSeconds();

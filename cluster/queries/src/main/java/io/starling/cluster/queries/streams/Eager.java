@@ -44,15 +44,17 @@ final class Eager implements Progression {
 
     @Override
     public boolean send(boolean overdue, int queries, long nowNanos) {
-        long lead = coverage.lead(timeline.newest());
-        boolean allStale = timeline.isStale(outlet.space, lead, nowNanos);
-        BitSet stale = allStale ? toldStale : coverage.behind(timeline.freshFrom(outlet.space, nowNanos));
+        Staleness staleness = outlet.staleness;
+        boolean touched = staleness.review(outlet.reaches, snapshot, nowNanos);
+        long top = staleness.sendsThrough();
+        long lead = Math.min(top, coverage.lead(timeline.newest()));
+        boolean allStale = staleness.areAllStale(lead, nowNanos);
+        BitSet stale = allStale ? toldStale : coverage.behind(timeline.freshFrom(outlet.space, staleness.leave(nowNanos), nowNanos));
         BitSet newlyStale = (BitSet) stale.clone();
         newlyStale.andNot(toldStale);
         toldStale.and(stale); // Storing the new set in this old object would make work for the collector.
         toldStale.or(stale);
-        LongSortedSet reached = newlyReached(nowNanos);
-        if (overdue
+        LongSortedSet reached = newlyReached(top, nowNanos); if (overdue || touched
                 || allStale != toldAllStale
                 || !newlyStale.isEmpty()
                 || ((outlet.hasNews() || lead > snapshot) && isWorthTelling(lead, snapshot, nowNanos))) {
@@ -62,7 +64,7 @@ final class Eager implements Progression {
         boolean sent = false;
         for (long each : reached) {
             // A progress that is stale itself would say so of all queries.
-            if (!allStale && timeline.isStale(outlet.space, each, nowNanos)) {
+            if (!allStale && staleness.areAllStale(each, nowNanos)) {
                 outlet.sendThrough(each, null, nowNanos);
             } else {
                 sendProgress(each, newlyStale, nowNanos);
@@ -70,13 +72,14 @@ final class Eager implements Progression {
                 sent = true;
             }
         }
-        outlet.sendThrough(timeline.newest(), null, nowNanos);
+        outlet.sendThrough(Math.min(top, timeline.newest()), null, nowNanos);
         return sent;
     }
 
     @Override
     public void setAside(int queries, long nowNanos) {
-        outlet.sendThrough(Long.MAX_VALUE, null, nowNanos);
+        outlet.staleness.review(outlet.reaches, snapshot, nowNanos);
+ outlet.sendThrough(outlet.staleness.sendsThrough(), null, nowNanos);
     }
 
     @Override
@@ -95,22 +98,22 @@ final class Eager implements Progression {
         Progress.Builder progress =
                 Progress.newBuilder().setBehind(UnsafeByteOperations.unsafeWrap(behind.toByteArray()));
         newlyStale.stream().forEach(progress::addExcept);
+ outlet.blame(progress, toldStale.cardinality(), coverage.gaps.prolongedAmong(toldStale));
         outlet.sendThrough(at, progress, nowNanos);
         coverage.gaps.onTold(at, behind);
         snapshot = Math.max(snapshot, at);
     }
 
-    /** Each host's newest snapshot, the anchors on its way there, and the snapshots of the results. */
-    private LongSortedSet newlyReached(long nowNanos) {
+    /** Each host's newest snapshot, the anchors on its way there, and the snapshots of the results, up to the top. */
+    private LongSortedSet newlyReached(long top, long nowNanos) {
         LongSortedSet reached = new LongAVLTreeSet();
         outlet.results.forEachSnapshot(each -> {
-            if (isWorthTelling(each, each, nowNanos)) {
+            if (each <= top && isWorthTelling(each, each, nowNanos)) {
                 reached.add(each);
             }
         });
         for (Coverage.Tie tie : coverage.ties()) {
-            long newest = tie.newest();
-            if (newest == tie.told || !isWorthTelling(newest, tie.told, nowNanos)) {
+            long newest = tie.reported.before(top + 1); if (newest <= tie.told || !isWorthTelling(newest, tie.told, nowNanos)) {
                 continue;
             }
             for (long each = newest; each > tie.told && each >= tie.from; each = tie.reported.before(each)) {

@@ -62,6 +62,16 @@ final class Gaps {
         return brief;
     }
 
+    /** How many of these have a prolonged one. */
+    int prolongedAmong(BitSet some) {
+        if (prolonged.isEmpty()) {
+            return 0;
+        }
+        BitSet both = (BitSet) prolonged.clone();
+        both.and(some);
+        return both.cardinality();
+    }
+
     boolean allCover(long snapshot, BitSet some) {
         return some.stream().allMatch(number -> covers(number, snapshot));
     }

@@ -1,5 +1,8 @@
 package io.starling.cluster.queries.streams;
 
+import java.util.function.IntFunction;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedResults;
@@ -164,7 +167,34 @@ final class HeldResults {
         if (oldest() != snapshot) {
             return spares.take();
         }
-        ProtoBuffer results = takeOldest();
+        return frameOf(takeOldest(), snapshot, packed);
+    }
+
+    /**
+     * Takes out of the next frame's results those that belong to a group, and gives them as a frame for each.
+     *
+     * @param groupOf gives that of a query's number, or null
+     */
+    <G> Map<G, ProtoBuffer> takeGroups(long snapshot, boolean packed, IntFunction<@Nullable G> groupOf) {
+        Map<G, ProtoBuffer> groups = new LinkedHashMap<>();
+        if (oldest() != snapshot) {
+            return groups;
+        }
+        ProtoBuffer all = takeOldest();
+        ProtoBuffer rest = newResults();
+        for (PackedResults each = open(all); each.next(); ) {
+            G group = groupOf.apply(each.number());
+            (group == null ? rest : groups.computeIfAbsent(group, unknown -> newResults()))
+                    .append(all.array(), each.start(), each.end() - each.start());
+        }
+        spares.give(all);
+        batches.add(0, new Batch(snapshot, rest));
+        count(rest.size() - RESULTS_AT);
+        groups.replaceAll((group, results) -> frameOf(results, snapshot, packed));
+        return groups;
+    }
+
+    private ProtoBuffer frameOf(ProtoBuffer results, long snapshot, boolean packed) {
         if (packed) {
             results.closeWideField(RESULTS_AT);
             return results;

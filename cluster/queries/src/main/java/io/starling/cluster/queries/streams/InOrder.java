@@ -88,21 +88,26 @@ final class InOrder implements Progression {
 
     @Override
     public boolean send(boolean overdue, int queries, long nowNanos) {
-        if (!overdue && nowNanos - sentNanos < NANOS_PER_STALE_QUERY * staleQueries()) {
+        Staleness staleness = outlet.staleness;
+        boolean touched = staleness.review(outlet.reaches, snapshot, nowNanos);
+        if (!overdue && !touched && nowNanos - sentNanos < NANOS_PER_STALE_QUERY * (staleQueries() + staleness.markedQueries())) {
             return false;
         }
         boolean first = snapshot == 0;
         if (first) {
             snapshot = Math.min(timeline.newest(), outlet.results.oldest());
         }
+        if (snapshot > staleness.sendsThrough()) {
+            return false;
+        }
         long next = choose(queries, nowNanos);
         BitSet left = coverage.notAt(next);
         if (next == snapshot) {
             left.and(excepted); // What has been said of this snapshot stays true.
         }
-        boolean stale = timeline.isStale(outlet.space, next, nowNanos);
+        boolean stale = staleness.areAllStale(next, nowNanos);
         boolean news = next > snapshot || stale != toldStale || !left.equals(excepted) || outlet.hasNewsThrough(next);
-        if (!news && !overdue && !first) {
+        if (!news && !overdue && !first && !touched) {
             return false;
         }
         if (Math.min(next, outlet.results.oldest()) < snapshot) {
@@ -111,7 +116,8 @@ final class InOrder implements Progression {
         finishPieces(next, left);
         Progress.Builder progress = Progress.newBuilder();
         left.stream().filter(number -> !unseen.get(number)).forEach(progress::addExcept);
-        outlet.sendThrough(next, progress, nowNanos);
+        outlet.blame(progress, progress.getExceptCount(), coverage.gaps.prolongedAmong(left));
+ outlet.sendThrough(next, progress, nowNanos);
         coverage.gaps.onTold(next, left);
         snapshot = next;
         excepted.clear(); // Storing the new set in this old object would make work for the collector.
@@ -149,7 +155,8 @@ final class InOrder implements Progression {
 
     /** The newest snapshot at which all that is worth waiting for is exact, or else that of the last progress. */
     private long choose(int queries, long nowNanos) {
-        long lead = coverage.lead(timeline.newest());
+        long most = outlet.staleness.sendsThrough();
+ long lead = Math.min(most, coverage.lead(timeline.newest()));
         boolean patient = timeline.ageNanos(snapshot, nowNanos) < Freshness.AWAITED_NANOS;
         List<Coverage.Tie> ties = new ArrayList<>();
         Coverage.Tie last = null;
@@ -159,7 +166,7 @@ final class InOrder implements Progression {
                 last = last == null || tie.newest() < last.newest() ? tie : last;
             }
         }
-        long top = last == null ? lead : last.newest();
+        long top = last == null ? lead : last.reported.before(most + 1);
         BitSet gaps = top > snapshot && !coverage.gaps.isEmpty()
                 ? awaitedGaps(patient, top, queries, nowNanos)
                 : new BitSet(0);
@@ -186,7 +193,7 @@ final class InOrder implements Progression {
      * cover no new writes. That would only mark queries before their time.
      */
     private boolean isFarBehind(long behind, long lead, long nowNanos) {
-        long gainNanos = timeline.isStale(outlet.space, lead, nowNanos)
+        long gainNanos = outlet.staleness.areAllStale(lead, nowNanos)
                 ? MICROSECONDS.toNanos(lead - behind)
                 : timeline.ageNanos(behind, nowNanos) - timeline.ageNanos(lead, nowNanos);
         return gainNanos >= (timeline.hasOverdueWrites() ? LEAST_GAIN_IN_OVERLOAD_NANOS : LEAST_GAIN_NANOS);

@@ -1,5 +1,13 @@
 package io.starling.cluster.queries.streams;
 
+import io.starling.cluster.queries.plans.Plan;
+import io.starling.cluster.timeline.Spot;
+import io.starling.cluster.timeline.Causes;
+import io.starling.api.v1.StaleCause;
+import java.util.function.IntFunction;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
@@ -21,12 +29,18 @@ final class Outlet {
     private static final int BASE_BACKLOG_BYTES = 1 << 20;
     private static final long BACKLOG_BYTES_PER_QUERY = 256;
     private static final int RECEIPT_BYTES_PER_FRAME = 512 << 10;
-    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final int MOST_CAUSES_WITH_IDS = 16;
+ private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final int space;
     final Subscriber subscriber;
     final HeldResults results;
-    final Pings pings = new Pings();
+    final Pings pings;
+ final Staleness staleness;
+ final Reaches reaches = new Reaches(number -> this.plans.apply(number));
+
+/** Gives the stream's queries by their numbers. */
+ IntFunction<Plan> plans = number -> { throw new IllegalStateException("The outlet has no stream yet"); };
     /** The subscriber has asked for packed results. */
     boolean packed;
 
@@ -39,7 +53,8 @@ final class Outlet {
 
     private @Nullable LateResults late;
     private long limitBytes = BASE_BACKLOG_BYTES;
-    private long readNanos;
+    private int otherwiseStale;
+ private long readNanos;
     private long lastBacklogBytes;
     private long lastTakenBytes;
 
@@ -55,7 +70,8 @@ final class Outlet {
         this.spares = spares;
         this.lateShared = lateShared;
         results = new HeldResults(spares);
-    }
+ staleness = new Staleness(timeline, space, subscriber.isShownIds());
+ pings = staleness.pings; }
 
     boolean isSlow() {
         return late != null;
@@ -180,9 +196,7 @@ final class Outlet {
         for (int i = 0; i < progress.size(); i++) {
             Progress.Builder each = progress.get(i);
             // One that has turned stale while it waited would say so of all queries.
-            if (timeline.isStale(space, each.getSnapshot(), nowNanos)
-                    && !timeline.isStale(
-                            space, progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
+            if (staleness.areAllStale(each.getSnapshot(), nowNanos) && !staleness.areAllStale(progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
                 progress.get(i + 1).addAllExcept(each.getExceptList());
             } else {
                 send(some, each.getSnapshot(), each, nowNanos);
@@ -195,19 +209,53 @@ final class Outlet {
         boolean last = false;
         while (!last && (progress != null || from.oldest() <= snapshot)) {
             long own = Math.min(snapshot, from.oldest());
+            WatchFrame.Builder rest = WatchFrame.newBuilder().setSnapshot(own).setStale(staleness.areAllStale(own, nowNanos));
+            staleness.onSent(own);
+            if (rest.getStale()) {
+                rest.setStaleBecause(timeline.whyStale(space, own, nowNanos));
+            }
+            if (staleness.isWatching()) {
+                sendTouched(from, own, rest.getStale());
+            }
             ProtoBuffer frame = from.take(own, packed);
-            WatchFrame.Builder rest =
-                    WatchFrame.newBuilder().setSnapshot(own).setStale(timeline.isStale(space, own, nowNanos));
             last = own == snapshot && from.oldest() > snapshot;
             if (last && progress != null) {
-                long pong = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
+                
                 progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(space, nowNanos));
                 progress.setOutOfTouch(timeline.isOutOfTouch(nowNanos));
                 progress.setStaleBefore(timeline.staleBefore(space));
-                rest.setProgress(
-                        progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pong));
+                progress.setSnapshot(snapshot).setStale(rest.getStale());
+                if (rest.getStale()) {
+                    progress.setStaleBecause(rest.getStaleBecause());
+                }
+                staleness.finish(progress, otherwiseStale, nowNanos);
+                rest.setProgress(progress);
             }
             send(frame, rest);
+        }
+    }
+
+    /** Sends the next frame's results that spots make stale, in a frame for each cause. */
+    private void sendTouched(HeldResults from, long snapshot, boolean allStale) {
+        Set<StaleCause> causes = new HashSet<>();
+        Map<StaleCause, ProtoBuffer> frames = from.takeGroups(snapshot, packed, number -> {
+            Spot spot = staleness.onResult(number, snapshot);
+            if (spot == null || allStale) {
+                return null;
+            }
+            StaleCause cause = causes.size() < MOST_CAUSES_WITH_IDS ? staleness.causeOf(spot) : Causes.write(spot, false);
+            causes.add(cause);
+            return cause;
+        });
+        frames.forEach((cause, frame) ->
+                send(frame, WatchFrame.newBuilder().setSnapshot(snapshot).setStale(true).setStaleBecause(cause)));
+    }
+
+    /** Gives a progress the cause of the queries that are stale by themselves, of which so many have been set aside. */
+    void blame(Progress.Builder progress, int stale, int costly) {
+        otherwiseStale = Math.max(costly, stale - costly);
+        if (stale > 0) {
+            progress.setStaleBecause(2 * costly > stale ? Causes.COSTLY : Causes.LATE);
         }
     }
 

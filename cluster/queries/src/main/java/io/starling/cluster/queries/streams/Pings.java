@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.streams;
 
+import java.util.OptionalLong;
 import io.starling.cluster.env.Freshness;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.TimeUnit;
@@ -30,13 +31,24 @@ final class Pings {
 
     /** The newest that had arrived by this time, or 0. */
     long pong(long coveredNanos) {
-        int count = countBy(coveredNanos);
-        long pong = count == 0 ? 0 : tokens.getLong(count - 1);
+        long pong = newestBy(coveredNanos);
         // A later progress of an eager stream may be for any older snapshot that is still fresh.
         int needless = Math.max(0, countBy(coveredNanos - Freshness.PROMISED_NANOS) - 1);
         tokens.removeElements(0, needless);
         arrivedNanos.removeElements(0, needless);
         return pong;
+    }
+
+    /** The same, but it forgets none. */
+    long newestBy(long nanos) {
+        int count = countBy(nanos);
+        return count == 0 ? 0 : tokens.getLong(count - 1);
+    }
+
+    /** When the first arrived that is newer than this. */
+    OptionalLong firstSince(long nanos) {
+        int count = countBy(nanos);
+        return count == tokens.size() ? OptionalLong.empty() : OptionalLong.of(arrivedNanos.getLong(count));
     }
 
     private int countBy(long nanos) {

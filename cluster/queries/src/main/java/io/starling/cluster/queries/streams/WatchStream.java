@@ -67,12 +67,14 @@ final class WatchStream implements Audience {
         progressNanos = nowNanos - Streams.HEARTBEAT_NANOS;
         pace = new FirstResultPace(nowNanos);
         progression = new InOrder(timeline, coverage, outlet);
+ outlet.plans = this::numbered;
     }
 
     /** It has had no query yet. */
     void begin(boolean eager, boolean packed) {
         progression = eager ? new Eager(timeline, coverage, outlet) : progression;
         outlet.packed = packed;
+ outlet.staleness.eager = eager;
     }
 
     int queries() {
@@ -109,6 +111,8 @@ final class WatchStream implements Audience {
         coverage.gaps.remove(query.number);
         progression.forget(query.number);
         outlet.discard(query.number);
+ outlet.reaches.answered.clear(query.number);
+ outlet.staleness.forget(query.number);
         if (!leftBehind.isEmpty()) {
             leftBehind.remove(query.number);
         }
@@ -172,6 +176,12 @@ final class WatchStream implements Audience {
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
         progression.add(number, snapshot, change, offset, length, false, false);
         onResult();
+    }
+
+    @Override
+    public void onFarthest(int number, int members, double meters) {
+        outlet.reaches.set(number, members, meters);
+        outlet.staleness.onReach(number);
     }
 
     @Override

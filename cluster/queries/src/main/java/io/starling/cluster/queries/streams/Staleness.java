@@ -1,0 +1,213 @@
+package io.starling.cluster.queries.streams;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.StaleCause;
+import io.starling.cluster.env.Freshness;
+import io.starling.cluster.timeline.Causes;
+import io.starling.cluster.timeline.Leave;
+import io.starling.cluster.timeline.Spot;
+import io.starling.cluster.timeline.Spots;
+import io.starling.cluster.timeline.Timeline;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one stream calls stale for the writes that its snapshots lack, and which of those writes its pongs therefore pass. */
+final class Staleness {
+    /** From this age of a listed write on, the stream keeps track of what it touches, and its pongs may pass it. */
+    private static final long WATCHED_NANOS = Freshness.PROMISED_NANOS / 2;
+
+    private static final long LINGER_NANOS = 4 * Freshness.PROMISED_NANOS;
+
+    final Pings pings = new Pings();
+
+    /** Its progress names a query in {@code except} only once, and its usual pong holds on all streams. */
+    boolean eager;
+
+    private final Timeline timeline;
+    private final int space;
+    private final boolean showsIds;
+
+    /** The queries of which the subscriber has had a result, as far as that is known. */
+    private final BitSet shown = new BitSet(0);
+
+    /** Those that it takes to be stale for a spot. */
+    private final BitSet told = new BitSet(0);
+
+    private @Nullable Touches touches;
+    private @Nullable Leave leave;
+    private long watchedNanos;
+    private long newestSent;
+
+    Staleness(Timeline timeline, int space, boolean showsIds) {
+        this.timeline = timeline;
+        this.space = space;
+        this.showsIds = showsIds;
+    }
+
+    void onReach(int number) {
+        if (touches != null) {
+            touches.onReach(number);
+        }
+    }
+
+    void forget(int number) {
+        if (touches != null) {
+            touches.forget(number);
+            shown.clear(number);
+            told.clear(number);
+        }
+    }
+
+    /** Begins a turn of the stream. Returns whether a query has turned stale at this snapshot, so that progress is due. */
+    boolean review(Reaches reaches, long snapshot, long nowNanos) {
+        Spots spots = timeline.lists.spotsOf(space);
+        boolean isNeeded = spots != null && spots.hasAnyBefore(nowNanos - WATCHED_NANOS);
+        watchedNanos = isNeeded ? nowNanos : watchedNanos;
+        if (touches != null && (!touches.spots.equals(spots) || nowNanos - watchedNanos > LINGER_NANOS)) {
+            touches = null;
+            leave = null;
+            told.clear();
+        }
+        if (touches == null && spots != null && isNeeded) {
+            touches = new Touches(spots, reaches, timeline.newestReported(), nowNanos);
+            shown.clear();
+            shown.or(reaches.answered);
+        }
+        if (touches == null) {
+            return false;
+        }
+        touches.review(nowNanos);
+        leave = nextLeave(touches.from, nowNanos);
+        BitSet newly = marked(snapshot);
+        newly.andNot(told);
+        return !newly.isEmpty() && !areAllStale(snapshot, nowNanos);
+    }
+
+    /** A write counts sooner than it must if the subscriber's pong would otherwise get too old, since then all would be stale. */
+    private Leave nextLeave(long from, long nowNanos) {
+        Leave least = timeline.leave(space, leave(nowNanos).dueNanos(), nowNanos).startingAt(from);
+        long pingNanos = pings.firstSince(nowNanos - Freshness.AWAITED_NANOS).orElse(least.dueNanos());
+        if (pingNanos - least.dueNanos() <= 0
+                || nowNanos - pingNanos < WATCHED_NANOS
+                || !timeline.listsWritesBefore(space, pingNanos)) {
+            return least;
+        }
+        Leave sooner = timeline.leave(space, pingNanos, nowNanos).startingAt(from);
+        return sooner.from() == least.from() && least.covers(newestSent) ? sooner : least;
+    }
+
+    Leave leave(long nowNanos) {
+        Leave strict = Timeline.strict(nowNanos);
+        if (leave == null) {
+            return strict;
+        }
+        return leave.dueNanos() - strict.dueNanos() >= 0 ? leave : new Leave(strict.dueNanos(), leave.from(), leave.through());
+    }
+
+    /** Later results wait for the lists. */
+    long sendsThrough() {
+        return leave == null ? Leave.ENDLESS : leave.through();
+    }
+
+    boolean areAllStale(long snapshot, long nowNanos) {
+        return timeline.isStale(space, snapshot, leave(nowNanos), nowNanos);
+    }
+
+    boolean isWatching() {
+        return touches != null;
+    }
+
+    int markedQueries() {
+        return told.cardinality();
+    }
+
+    void onSent(long snapshot) {
+        newestSent = Math.max(newestSent, snapshot);
+    }
+
+    /** Takes a result that leaves. Returns the spot that makes it stale, or null. */
+    @Nullable
+    Spot onResult(int number, long snapshot) {
+        shown.set(number);
+        Spot spot = touches == null || leave == null ? null : touches.spotOf(number, snapshot, leave.dueNanos());
+        if (spot != null && counts(snapshot)) {
+            return spot;
+        }
+        told.clear(number);
+        return null;
+    }
+
+    
+
+    StaleCause causeOf(Spot spot) {
+        return Causes.write(spot, showsIds);
+    }
+
+    /** Adds the pongs, and the queries that are stale for spots. It says whether all are, and has the cause of any others. */
+    void finish(Progress.Builder progress, int otherwiseStale, long nowNanos) {
+        long snapshot = progress.getSnapshot();
+        long pong = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
+        progress.setPong(pong);
+        if (leave == null || progress.getStale()) {
+            told.clear();
+            return;
+        }
+        BitSet marked = marked(snapshot);
+        long passing = leave.covers(newestSent)
+                ? pings.newestBy(timeline.answersPingsThrough(space, snapshot, leave, nowNanos))
+                : 0;
+        if (eager) {
+            progress.setLocalPong(passing > pong ? passing : 0);
+        } else {
+            progress.setPong(Math.max(pong, passing));
+        }
+        if (marked.cardinality() >= Math.max(1, otherwiseStale)) {
+            progress.setStaleBecause(commonestCause(marked, snapshot));
+        }
+        except(progress.setAwaitingWrites(marked.cardinality()), marked);
+    }
+
+    private void except(Progress.Builder progress, BitSet marked) {
+        BitSet named = (BitSet) marked.clone();
+        progress.getExceptList().forEach(named::clear);
+        if (eager && !marked.isEmpty()) {
+            named.andNot(told);
+            BitSet behind = BitSet.valueOf(progress.getBehind().asReadOnlyByteBuffer());
+            behind.or(marked);
+            progress.setBehind(UnsafeByteOperations.unsafeWrap(behind.toByteArray()));
+        }
+        named.stream().forEach(progress::addExcept);
+        told.clear();
+        told.or(marked);
+    }
+
+    /** That of a write of the sender who has the most. */
+    private StaleCause commonestCause(BitSet marked, long snapshot) {
+        Touches all = Objects.requireNonNull(touches);
+        long dueNanos = Objects.requireNonNull(leave).dueNanos();
+        var counts = new Object2IntOpenHashMap<String>();
+        Spot commonest = null;
+        for (int number = marked.nextSetBit(0); number >= 0; number = marked.nextSetBit(number + 1)) {
+            Spot spot = Objects.requireNonNull(all.spotOf(number, snapshot, dueNanos));
+            int count = counts.addTo(spot.sender, 1) + 1;
+            commonest = commonest == null || count > counts.getInt(commonest.sender) ? spot : commonest;
+        }
+        return causeOf(Objects.requireNonNull(commonest));
+    }
+
+    private BitSet marked(long snapshot) {
+        if (touches == null || leave == null || !counts(snapshot)) {
+            return new BitSet(0);
+        }
+        BitSet marked = touches.at(snapshot, leave.dueNanos());
+        marked.and(shown);
+        return marked;
+    }
+
+    private boolean counts(long snapshot) {
+        return leave != null && timeline.lacksWritesBefore(space, snapshot, leave.dueNanos());
+    }
+}

@@ -1,0 +1,169 @@
+package io.starling.cluster.queries.streams;
+
+import io.starling.cluster.env.Freshness;
+import io.starling.cluster.queries.plans.Extent;
+import io.starling.cluster.timeline.Spot;
+import io.starling.cluster.timeline.Spots;
+import io.starling.cluster.timeline.Touch;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a stream's queries the spots of late writes touch. It exists only while there are some. A query is searched for when it
+ * is new or reaches farther, and all are held against each new batch of spots.
+ */
+final class Touches {
+    /** So that to search again for those that are touched takes a small part of the thread. */
+    private static final long REST_NANOS_PER_QUERY = 5_000;
+
+    private static final class Entry {
+        Extent extent;
+
+        // A spot may come after the results that it bears on. So the extent is for the farthest reach of the last lap and this one.
+        float meters;
+        float lapMeters;
+
+        @Nullable
+        Spot oldest;
+
+        long until;
+
+        Entry(Extent extent, float meters) {
+            this.extent = extent;
+            this.meters = meters;
+            lapMeters = meters;
+        }
+    }
+
+    /** It knows the queries' reaches from this snapshot on. */
+    final long from;
+
+    final Spots spots;
+    private final Reaches reaches;
+    private final List<@Nullable Entry> entries = new ArrayList<>();
+    private final BitSet touched = new BitSet();
+    private final Touch touch = new Touch();
+    private long batch;
+    private long endings;
+    private long searchedNanos;
+    private long lapNanos;
+
+    Touches(Spots spots, Reaches reaches, long from, long nowNanos) {
+        this.spots = spots;
+        this.reaches = reaches;
+        this.from = from;
+        batch = spots.batch();
+        endings = spots.endings();
+        searchedNanos = nowNanos;
+        lapNanos = nowNanos;
+        reaches.answered.stream().forEach(this::onReach);
+    }
+
+    /** The query has a result, and may reach farther than before. */
+    void onReach(int number) {
+        float meters = reaches.meters(number);
+        while (entries.size() <= number) {
+            entries.add(null);
+        }
+        Entry entry = entries.get(number);
+        if (entry == null) {
+            entry = new Entry(reaches.extent(number, meters), meters);
+            entries.set(number, entry);
+            search(number, entry, 0);
+        } else if (meters > entry.meters) {
+            entry.meters = meters;
+            entry.extent = reaches.extent(number, meters);
+            search(number, entry, 0);
+        }
+        entry.lapMeters = Math.max(entry.lapMeters, meters);
+    }
+
+    void forget(int number) {
+        if (number < entries.size()) {
+            entries.set(number, null);
+            touched.clear(number);
+        }
+    }
+
+    void review(long nowNanos) {
+        if (nowNanos - lapNanos >= Freshness.PROMISED_NANOS) {
+            lapNanos = nowNanos;
+            beginLap();
+        }
+        if (batch != spots.batch()) {
+            for (int number = 0; number < entries.size(); number++) {
+                Entry entry = entries.get(number);
+                if (entry != null && spots.reach(entry.extent.bounds(), batch)) {
+                    search(number, entry, batch);
+                }
+            }
+            batch = spots.batch();
+        }
+        if (endings != spots.endings() && nowNanos - searchedNanos >= REST_NANOS_PER_QUERY * touched.cardinality()) {
+            endings = spots.endings();
+            searchedNanos = nowNanos;
+            for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
+                searchAnew(number);
+            }
+        }
+    }
+
+    /** The oldest spot that touches the query, if one from before that time may do so at the snapshot or a later one. */
+    @Nullable
+    Spot spotOf(int number, long snapshot, long dueNanos) {
+        Entry entry = touched.get(number) ? entries.get(number) : null;
+        return entry != null && entry.oldest != null && entry.until > snapshot && entry.oldest.triedNanos - dueNanos < 0
+                ? entry.oldest
+                : null;
+    }
+
+    /** All that have one. */
+    BitSet at(long snapshot, long dueNanos) {
+        var numbers = new BitSet(touched.length());
+        for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
+            if (spotOf(number, snapshot, dueNanos) != null) {
+                numbers.set(number);
+            }
+        }
+        return numbers;
+    }
+
+    private void beginLap() {
+        for (int number = 0; number < entries.size(); number++) {
+            Entry entry = entries.get(number);
+            if (entry == null) {
+                continue;
+            }
+            if (entry.lapMeters < entry.meters) {
+                entry.meters = entry.lapMeters;
+                entry.extent = reaches.extent(number, entry.meters);
+                if (touched.get(number)) {
+                    searchAnew(number);
+                }
+            }
+            entry.lapMeters = reaches.meters(number);
+        }
+    }
+
+    private void searchAnew(int number) {
+        Entry entry = entries.get(number);
+        touched.clear(number);
+        if (entry != null) {
+            entry.oldest = null;
+            entry.until = 0;
+            search(number, entry, 0);
+        }
+    }
+
+    private void search(int number, Entry entry, long afterBatch) {
+        spots.search(entry.extent, afterBatch, from, touch);
+        Spot found = touch.oldest;
+        if (found != null) {
+            entry.oldest = entry.oldest == null || found.triedNanos - entry.oldest.triedNanos < 0 ? found : entry.oldest;
+            entry.until = Math.max(entry.until, touch.until);
+            touched.set(number);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.starling.cluster.tickets;
+
+import static io.starling.cluster.sim.World.millis;
+import static io.starling.cluster.tickets.Senders.mark;
+import static io.starling.cluster.tickets.Senders.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.IdList;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Write;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Writes;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.port.Encodings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A late write makes stale only the results that it could change. The car is at home, and the van in Tokyo. */
+class LocalStalenessTest {
+    private static final double HOME = 13;
+    private static final double SHOP = 13.1;
+    private static final double PARK = 13.2;
+    private static final double TOKYO = 139;
+
+    private final Senders senders = new Senders(3);
+    private final Map<String, Query.Builder> queries = new TreeMap<>(Map.of(
+            "home", circle(HOME),
+            "shop", circle(SHOP).setCount(true),
+            "park", circle(PARK),
+            "towards the shop", circle(SHOP + 0.01).setAheadSeconds(30),
+            "nearest to the park", nearest(PARK, 1),
+            "nearest in Tokyo", nearest(TOKYO, 1),
+            "three nearest in Tokyo", nearest(TOKYO, 3),
+            "car", ids("car"),
+            "van", ids("van")));
+
+    private final Set<String> touchedByAMoveToTheShop =
+            Set.of("home", "shop", "towards the shop", "nearest to the park", "three nearest in Tokyo", "car");
+
+    LocalStalenessTest() {
+        senders.call(senders.victim, request(at("car", 1, HOME), at("van", 1, TOKYO)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFailedReportCountsAtItsOldPlaceAndItsNewOneUntilItsRetryApplies(boolean eager) {
+        var rider = new Rider(senders, eager, queries);
+        var port = senders.nodes.ports(senders.victim).writes();
+        port.write(
+                Writes.of(request(at("car", 2, SHOP)).build()).sentBy("courier"),
+                new Arrival(port.nanos(), Arrival.Kind.OVERDUE),
+                reply -> {});
+        assertThat(rider.staleDuring(240)).isEmpty();
+        rider.staleDuring(240);
+        assertThat(rider.marked()).isEqualTo(touchedByAMoveToTheShop);
+        assertThat(rider.staleDuring(3000)).isEqualTo(touchedByAMoveToTheShop);
+        assertThat(List.of(rider.cause.getCause(), rider.cause.getSender(), rider.cause.getId()))
+                .containsExactly("write", "courier", "car");
+
+        senders.apply(at("car", 2, SHOP));
+        assertThat(rider.staleDuring(200)).doesNotContain(Rider.ALL, "van");
+        assertThat(rider.staleDuring(3000)).isEmpty();
+    }
+
+    @Test
+    void soItDoesForSingleQueriesAndBatches() {
+        senders.refuse(at("car", 2, SHOP));
+        senders.run(500);
+        List<Query> all = queries.values().stream().map(Query.Builder::build).toList();
+        List<Boolean> expected = queries.keySet().stream().map(touchedByAMoveToTheShop::contains).toList();
+        var port = senders.nodes.ports(senders.bystander).queries();
+        List<Answers> answers = new ArrayList<>();
+        for (Query query : all) {
+            port.query(query, Reply.of(answers::add, reason -> {}));
+            senders.run(200);
+        }
+        assertThat(answers).map(LocalStalenessTest::isStale).isEqualTo(expected);
+
+        answers.clear();
+        port.queryAll(all, Reply.of(answers::addAll, reason -> {}));
+        senders.run(200);
+        assertThat(answers).map(LocalStalenessTest::isStale).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateMarkGoesWithItsObject(boolean eager) {
+        var rider = new Rider(senders, eager, queries);
+        senders.refuse(mark(Mark.newBuilder().addAdd("claimed").setKey("claim")));
+        assertThat(rider.staleDuring(1000)).contains("home").doesNotContain("park", Rider.ALL);
+
+        senders.apply(at("car", 2, PARK), at("van", 2, TOKYO + 0.0001));
+        assertThat(rider.staleDuring(300)).contains("park").doesNotContain(Rider.ALL);
+        assertThat(rider.freshResults).contains("van").doesNotContain("park", "car");
+        assertThat(rider.staleDuring(1000)).contains("park").doesNotContain("home", Rider.ALL);
+    }
+
+    @Test
+    void aNearestQueryTurnsStaleOnceItReachesALateWrite() {
+        var rider = new Rider(senders, false, queries);
+        senders.refuse(at("bike", 1, TOKYO + 0.01));
+        assertThat(rider.staleDuring(1000)).doesNotContain("nearest in Tokyo", Rider.ALL);
+
+        senders.apply(at("van", 2, TOKYO + 0.02));
+        assertThat(rider.staleDuring(300)).contains("nearest in Tokyo");
+        assertThat(rider.freshResults).doesNotContain("nearest in Tokyo");
+    }
+
+    @Test
+    void twentyThousandAtOnceLeaveOtherPlacesFreshAndEndOneByOne() {
+        var rider = new Rider(senders, false, queries);
+        Write[] fleet = IntStream.range(0, 20_000)
+                .mapToObj(bike -> at("bike-" + bike, 1, bike == 15_000 ? PARK : SHOP + bike * 1e-7))
+                .toArray(Write[]::new);
+        for (int from = 0; from < fleet.length; from += 1000) {
+            senders.refuse(List.of(fleet).subList(from, from + 1000).toArray(Write[]::new));
+        }
+        assertThat(rider.staleDuring(2000)).contains("shop", "park").doesNotContain("home", "van", Rider.ALL);
+
+        senders.apply(fleet[15_000]);
+        rider.staleDuring(300);
+        assertThat(rider.staleDuring(1000)).contains("shop").doesNotContain("park", Rider.ALL);
+    }
+
+    @Test
+    void namedWritesCountWhileTheirSenderKeepsNamingThem() {
+        var rider = new Rider(senders, false, queries);
+        assertThat(senders.call(senders.victim, request(at("car", 2, SHOP)).setWaitingMs(200)).getTakenOver())
+                .isTrue();
+        for (int second = 0; second < 4; second++) {
+            assertThat(rider.staleDuring(1000)).isEqualTo(touchedByAMoveToTheShop);
+            assertThat(rider.marked()).isEqualTo(touchedByAMoveToTheShop);
+            senders.send(senders.victim, Arrival.Kind.LIVE, 0, request(at("car", 2, SHOP)).setWaitingMs(1));
+        }
+        rider.staleDuring(2300);
+        assertThat(rider.staleDuring(1000)).isEmpty();
+    }
+
+    @Test
+    void allIsStaleWhileAListDoesNotArriveAndOnlyUntilItHas() {
+        var rider = new Rider(senders, false, queries);
+        senders.refuse(at("car", 2, SHOP));
+        rider.staleDuring(1000);
+        boolean[] losing = {true};
+        senders.world.network().tap((from, to, message) ->
+                losing[0] && message.hasLate() && to.slot() != Address.WRITES ? Envelope.getDefaultInstance() : message);
+        senders.apply(at("car", 1, HOME), at("van", 2, TOKYO));
+        assertThat(rider.staleDuring(1000)).contains(Rider.ALL);
+
+        losing[0] = false;
+        rider.staleDuring(300);
+        assertThat(rider.staleDuring(1000)).isEqualTo(touchedByAMoveToTheShop);
+    }
+
+    @Test
+    void aWaitThatIsNotNamedMakesAllStale() {
+        var rider = new Rider(senders, false, queries);
+        senders.refuse(at("car", 2, SHOP));
+        rider.staleDuring(1000);
+        senders.send(senders.victim, Arrival.Kind.LIVE, 0, request().setSender(7).setHoldingMs(300));
+        senders.world.runFor(millis(200));
+        assertThat(rider.staleDuring(100)).contains(Rider.ALL);
+        assertThat(rider.cause.getCause()).isEqualTo("write");
+    }
+
+    private static boolean isStale(Answers answers) {
+        return Encodings.parse(Answer.parser(), answers.next()).getStale();
+    }
+
+    private static Write at(String id, long seq, double lon) {
+        return Senders.report(id, seq).toBuilder().setLon(lon).build();
+    }
+
+    private static Query.Builder circle(double lon) {
+        return Query.newBuilder().setCircle(Circle.newBuilder().setLon(lon).setLat(52).setMeters(100));
+    }
+
+    private static Query.Builder nearest(double lon, int k) {
+        return Query.newBuilder().setNearest(Nearest.newBuilder().setLon(lon).setLat(52).setK(k));
+    }
+
+    private static Query.Builder ids(String id) {
+        return Query.newBuilder().setIds(IdList.newBuilder().addValues(id));
+    }
+}

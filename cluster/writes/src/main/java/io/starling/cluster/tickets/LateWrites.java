@@ -1,0 +1,305 @@
+package io.starling.cluster.tickets;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.Iterables;
+import io.starling.cluster.cuts.ReadBarrier;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Freshness;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.env.Timer;
+import io.starling.cluster.follows.Follows;
+import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.tickets.TicketBook.Entry;
+import io.starling.cluster.tickets.TicketBook.Question;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Edition;
+import io.starling.cluster.wire.FollowReport;
+import io.starling.cluster.wire.View;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * A gateway's list of the writes that have failed at it or were named to it, and are about to be overdue. The gateways' queries
+ * then pass their tickets, but for the results that those writes could change. Only locality rests on it: a ticket that is not
+ * listed, or whose list does not arrive, makes its whole space stale.
+ */
+public final class LateWrites {
+    /** It holds 50,000 usual reports. */
+    private static final long MOST_BYTES = 2 << 20;
+
+    /** What a write and the following of its object take in memory, for each byte of a usual row. */
+    private static final int HEAP_PER_BYTE = 20;
+
+    private static final int ROOM_PARTS = 8;
+
+    /** It takes a quarter of that in a tick at most, and half in a second for good. */
+    private static final int TICKS_PER_FILLING = 100;
+
+    private static final int PARTS_PER_TICK = 4;
+
+    private static final int MOST_QUESTIONS_PER_TICK = 1000;
+    private static final int QUESTIONS_PER_CHANGE = 8;
+    private static final int MOST_DOUBLINGS = 7;
+
+    /** Results wait for the lists. The more nodes have one, the less often each is sent, so that they form no mesh. */
+    private static final long PACE_NANOS_PER_LIST = MILLISECONDS.toNanos(4);
+
+    private static final long MOST_PACE_NANOS = Freshness.LIST_WAIT_NANOS / 2;
+    private static final long KEEP_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A snapshot that was committed by this time has the writes, unless they have lapsed. */
+    private static final class Leaving {
+        final List<LateWrite> writes = new ArrayList<>();
+        long sinceNanos;
+        long snapshot;
+    }
+
+    private record Taken(Entry ticket, int space) {}
+
+    private final Env env;
+    private final Voice voice;
+    private final Accounts accounts;
+    private final Sieve sieve;
+    private final Follows follows;
+    private final Bulletins bulletins;
+    private final Whereabouts whereabouts;
+    private final ReadBarrier barrier;
+    private final Timer pace;
+    private final long mostBytes;
+
+    /** By their indexes. */
+    private final Map<Entry, Map<Integer, LateWrite>> tickets = new LinkedHashMap<>();
+
+    private final TreeSet<LateWrite> toAsk = new TreeSet<>(LateWrite.FIRST_DUE);
+    private final ArrayDeque<Leaving> leaving = new ArrayDeque<>();
+    private final List<Taken> unsent = new ArrayList<>();
+
+    /** The word names an edition only at the next tick, so that it does not get to the gateways first. */
+    private final Map<Entry, Edition> sent = new LinkedHashMap<>();
+
+    private final Set<Address> askers = new LinkedHashSet<>();
+    private long bytes;
+    private long allowedBytes;
+    private long earnedNanos;
+    private long cutNanos;
+    private long sentNanos;
+    private long keptNanos;
+    private long paceNanos;
+
+    public LateWrites(Env env, Voice voice, Accounts accounts, Sieve sieve, Follows.Cuts cuts) {
+        this.env = env;
+        this.voice = voice;
+        this.accounts = accounts;
+        this.sieve = sieve;
+        follows = new Follows(env, cuts, 0);
+        bulletins = new Bulletins(env, voice.clock);
+        whereabouts = new Whereabouts(follows, bulletins, this::askSoon);
+        barrier = new ReadBarrier(env);
+        pace = new Timer(env, this::publish);
+        mostBytes = Math.min(MOST_BYTES, env.room().limitBytes() / ROOM_PARTS / HEAP_PER_BYTE);
+        allowedBytes = mostBytes;
+        earnedNanos = env.nanos();
+        cutNanos = earnedNanos - Freshness.GRACE_NANOS;
+        sentNanos = cutNanos;
+        keptNanos = cutNanos;
+        sieve.whenFound(this::onFound);
+    }
+
+    public void onView(View view) {
+        follows.onView(view);
+        bulletins.setGateways(view.getGatewaysList());
+    }
+
+    public void onCut(Cut cut) {
+        cutNanos = env.nanos();
+        barrier.onCut(cut);
+        if (bytes > 0) {
+            int lists = cut.getClear().getUnlistedMap().values().stream()
+                    .mapToInt(unlisted -> unlisted.getEditionsCount())
+                    .max()
+                    .orElse(0);
+            paceNanos = Math.min(MOST_PACE_NANOS, lists * PACE_NANOS_PER_LIST);
+            follows.onCut();
+            publish();
+        }
+    }
+
+    public void onReport(String node, FollowReport report) {
+        follows.onReport(node, report);
+        publish();
+    }
+
+    /** A gateway has missed some of the list. */
+    public void onAsked(Address from) {
+        askers.add(from);
+        publish();
+    }
+
+    /** Comes before each tick of the sieve. */
+    public void tick() {
+        long now = env.nanos();
+        sent.forEach(voice.book::onListed);
+        sent.clear();
+        tickets.entrySet().removeIf(each -> {
+            if (each.getKey().isClosed()) {
+                each.getValue().values().forEach(this::leave);
+                return true;
+            }
+            return false;
+        });
+        if (env.level().current() >= Level.SEVEN && now - cutNanos < Freshness.GRACE_NANOS) {
+            takeMore(now);
+        }
+        if (bytes > 0) {
+            askWhatIsDue(now);
+            if (now - keptNanos >= KEEP_NANOS) {
+                keptNanos = now;
+                follows.keepSessions();
+            }
+            publish();
+        }
+    }
+
+    private void takeMore(long nowNanos) {
+        long ticks = Math.min(TICKS_PER_FILLING, (nowNanos - earnedNanos + Sieve.TICK_NANOS / 2) / Sieve.TICK_NANOS);
+        earnedNanos = nowNanos;
+        allowedBytes = Math.min(mostBytes, allowedBytes + ticks * mostBytes / TICKS_PER_FILLING);
+        long before = bytes;
+        for (String space : voice.book.spacesWithFailures()) {
+            // To list only some would keep nothing fresh, so an overload costs nothing here.
+            while (bytes - before < mostBytes / PARTS_PER_TICK && !voice.book.isStaleAnyway(space)) {
+                List<Question> missing = voice.book.takeForList(
+                        space, nowNanos - Freshness.LISTED_NANOS, Math.min(allowedBytes, mostBytes - bytes));
+                if (missing.isEmpty()) {
+                    break;
+                }
+                take(space, missing, nowNanos);
+            }
+        }
+        if (bytes > before) {
+            follows.onCut();
+            barrier.want();
+        }
+    }
+
+    private void take(String space, List<Question> missing, long nowNanos) {
+        List<LateWrite> writes = missing.stream().map(each -> new LateWrite(space, each)).toList();
+        int number = writes.get(0).space;
+        if (!writes.stream().allMatch(write -> write.isPlain)
+                || accounts.named(space).filter(account -> account.number == number).isEmpty()) {
+            return;
+        }
+        Map<Integer, LateWrite> byIndex = new TreeMap<>();
+        for (LateWrite write : writes) {
+            byIndex.put(write.question.index(), write);
+            write.spot = write.place == Bulletins.ANYWHERE ? null : bulletins.begin(write.place, write);
+            whereabouts.add(write);
+            write.dueNanos = nowNanos + Freshness.GRACE_NANOS;
+            toAsk.add(write);
+            allowedBytes -= write.bytes();
+            charge(write.bytes());
+        }
+        tickets.put(missing.get(0).ticket(), byIndex);
+        unsent.add(new Taken(missing.get(0).ticket(), number));
+    }
+
+    private void onFound(Question question) {
+        Map<Integer, LateWrite> byIndex = tickets.get(question.ticket());
+        LateWrite write = byIndex == null ? null : byIndex.remove(question.index());
+        if (write != null) {
+            leave(write);
+        }
+    }
+
+    private void leave(LateWrite write) {
+        toAsk.remove(write);
+        long now = env.nanos();
+        if (leaving.isEmpty() || leaving.getLast().sinceNanos - cutNanos <= 0) {
+            leaving.add(new Leaving());
+        }
+        leaving.getLast().sinceNanos = now;
+        leaving.getLast().writes.add(write);
+    }
+
+    /** The change may be that one of them has applied. */
+    private void askSoon(Collection<LateWrite> ofOneObject) {
+        for (LateWrite write : Iterables.limit(ofOneObject, QUESTIONS_PER_CHANGE)) {
+            if (toAsk.remove(write)) {
+                write.dueNanos = env.nanos();
+                write.attempts = 0;
+                toAsk.add(write);
+            }
+        }
+    }
+
+    private void askWhatIsDue(long nowNanos) {
+        for (int left = MOST_QUESTIONS_PER_TICK; left > 0 && !toAsk.isEmpty() && toAsk.first().dueNanos - nowNanos <= 0; left--) {
+            LateWrite write = toAsk.first();
+            toAsk.remove(write);
+            sieve.askOnce(write.spaceName, write.question, write.attempts);
+            write.dueNanos = nowNanos + (Sieve.TICK_NANOS << Math.min(MOST_DOUBLINGS, 2 * ++write.attempts));
+            toAsk.add(write);
+        }
+    }
+
+    private void publish() {
+        whereabouts.review();
+        dropLeavers();
+        if (!bulletins.hasNews(whereabouts.through()) && unsent.isEmpty() && askers.isEmpty()) {
+            return;
+        } else if (env.nanos() - sentNanos < paceNanos) {
+            pace.setBy(sentNanos + paceNanos);
+            return;
+        }
+        sentNanos = env.nanos();
+        Edition.Builder edition = Edition.newBuilder()
+                .setNode(env.self().node())
+                .setIncarnation(env.incarnation())
+                .setSerial(bulletins.send(whereabouts.through()));
+        unsent.forEach(taken -> sent.put(taken.ticket, edition.setSpace(taken.space).build()));
+        unsent.clear();
+        if (!askers.isEmpty()) {
+            bulletins.sendWhole(askers);
+            askers.clear();
+        }
+    }
+
+    /** An object is followed up to a snapshot that has its write, since the earlier ones still lack that. */
+    private void dropLeavers() {
+        for (Leaving some : leaving) {
+            if (some.snapshot == 0 && barrier.hasPassed(some.sinceNanos)) {
+                some.snapshot = barrier.floor();
+            }
+        }
+        long before = bytes;
+        while (!leaving.isEmpty() && leaving.element().snapshot != 0 && leaving.element().snapshot <= whereabouts.through()) {
+            Leaving some = leaving.remove();
+            for (LateWrite write : some.writes) {
+                bulletins.end(write.spot, some.snapshot);
+                whereabouts.remove(write, some.snapshot);
+                charge(-write.bytes());
+            }
+        }
+        if (bytes < before) {
+            whereabouts.review();
+        }
+        if (!leaving.isEmpty() && leaving.getLast().snapshot == 0) {
+            barrier.want();
+        }
+    }
+
+    private void charge(int more) {
+        bytes += more;
+        env.room().charge((long) more * HEAP_PER_BYTE);
+    }
+}
