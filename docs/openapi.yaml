@@ -6,6 +6,7 @@ info:
     The HTTP interface. api.md explains how to use it. For application/x-ndjson, a schema describes one line.
     Lengths count UTF-8 bytes. Under /v1, a URL parameter that is not listed here gets status 400.
     Every path that needs a role also takes the URL parameter space or the header Starling-Space, as spaces.md describes.
+    With the header Starling-Client, of up to 64 printable ASCII characters, a caller names itself.
 
     An unknown or repeated field, a wrong type, NaN, bad UTF-8 and a lone surrogate are errors. So is a null that is not
     allowed here, except in an update or a removal, where it counts as a field that is left out. Blank lines, CRLF, a byte
@@ -907,6 +908,14 @@ components:
           description: >-
             From the last report's fixTime, or else the snapshot that applied it, to the result's snapshot.
     Objects: {type: array, items: {$ref: "#/components/schemas/Object"}}
+    StaleCause:
+      type: object
+      description: Why a result is stale. A progress line gives the commonest cause among its stale queries.
+      required: [cause]
+      properties:
+        cause: {type: string, description: "write, source, late, costly or cutOff. There may be further ones."}
+        sender: {type: string, description: "The Starling-Client of the write's sender, or the name of the source."}
+        id: {type: string, description: That of the write's object. Only an admin is shown it.}
     Answer:
       type: object
       required: [snapshot, stale]
@@ -915,6 +924,7 @@ components:
         count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
+        staleBecause: {$ref: "#/components/schemas/StaleCause"}
         map: {type: string, description: "For a query by road, the hash of the map that it is exact for."}
         offRoad: {const: true, description: Its place is over 200 m from any road.}
         objects: {$ref: "#/components/schemas/Objects"}
@@ -1066,6 +1076,7 @@ components:
         count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
+        staleBecause: {$ref: "#/components/schemas/StaleCause"}
         objects: {$ref: "#/components/schemas/Objects"}
         entered: {$ref: "#/components/schemas/Objects"}
         moved: {$ref: "#/components/schemas/Objects"}

@@ -53,6 +53,7 @@ A declared length tells where a long body ends without reading it, so only what 
 | A backlog of live writes to another space | End what that space's limits only slow down | Let one space's limits make all others stale |
 
 So these stay at 4: the write counts from its first arrival, but only once it is read. `aWriteBehindSuchALoadCountsOnlyOnceItIsRead` asserts that.
+An independent reading, by a model, found a fifth way: call every live write `invalid` that was sent behind such bytes, however short its wait. No result could then lack it. That was rejected, since it would drop writes that 0.7.0 serves, nearly always in time.
 The argument assumes that the node cannot look into a socket without taking from it. `MSG_PEEK` can, but neither Java 17 nor Netty offers it, so it would take native code on each platform, and a second parser behind TLS. It would not end the second row, since looking costs as much as parsing. It was not tried.
 
 **Hang-ups.** An independent test, run by a model, found that a pipelined write was never read if its caller hung up within those 100 ms. A connection that closes during a request now hands on its unread bytes first, so such a write leaves a ticket for 10 s (`whileTheyWaitUnreadAndTheirCallerHangsUp`).

@@ -1,5 +1,6 @@
 package io.starling.model;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
@@ -32,6 +33,7 @@ public final class SpacePrefix {
 
     /** Names may have no control characters. So a space's names sort together, and before those of {@code default}. */
     private static final char NAME_MARK = 1;
+    private static final String NAMED_MARK = "\u0002";
 
     private static final int NAME_CHARS = 7;
 
@@ -75,6 +77,16 @@ public final class SpacePrefix {
     /** For a problem in the status. One without a prefix is of the whole cluster. */
     public static String line(int space, String line) {
         return NAME_MARK + Integer.toHexString(1 << 24 | space).substring(1) + line;
+    }
+
+    /** The same for a node that knows the space only by its name. */
+    public static String line(String space, String line) {
+        return NAMED_MARK + space + NAMED_MARK + line;
+    }
+
+    /** The name and the rest of such a line, or nothing for any other. */
+    public static List<String> nameAndLine(String line) {
+        return line.startsWith(NAMED_MARK) ? List.of(line.substring(1).split(NAMED_MARK, 2)) : List.of();
     }
 
     public static int spaceOf(String name) {

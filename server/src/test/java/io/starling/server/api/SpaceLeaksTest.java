@@ -257,6 +257,7 @@ class SpaceLeaksTest {
                 .contains("applied");
         assertThat(call(token, "GET /v1/forwarders", "")).containsOnlyOnce("\"name\"");
         assertThat(call(token, "POST /v1/waiting?sender=1&ms=0", "")).startsWith("200");
+        assertThat(call(token, "POST /v1/waiting/writes?ms=1", "")).startsWith("200");
         assertThat(call(token, "POST /v1/sources", "{'source':'s'}")).startsWith("200");
         assertThat(call(token, "POST /v1/sources/retire", "{'source':'s'}")).contains("false");
         assertThat(call(token, "GET /v1/status", "")).contains("\"regions\":[]", "\"sources\":[]");

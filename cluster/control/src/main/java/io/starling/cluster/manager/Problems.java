@@ -1,5 +1,7 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.env.Level;
+import io.starling.model.SpacePrefix;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
@@ -63,6 +65,10 @@ final class Problems {
         news.getRefusingList()
                 .forEach(node -> found.add("Live writes that were sent to " + node
                         + " have not applied there or elsewhere, so results are stale."));
+        // A gateway of the level before would show such a line to any space.
+ news.getLateSendersList().stream().filter(sender -> configuration.level() >= Level.SEVEN).forEach(sender -> found.add(SpacePrefix.line(
+                        sender.getSpace(),
+                        "Live writes from the client " + sender.getName() + " wait or have failed, so the results that they could change are stale.")));
         news.getTrailingList()
                 .forEach(node -> found.add("Gateway " + node + " is far behind the others, so it refuses callers."));
         found.addAll(SourceProblems.of(news));

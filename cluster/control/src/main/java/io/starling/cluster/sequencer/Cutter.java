@@ -100,7 +100,7 @@ final class Cutter {
         downtime = new DowntimeJudge(state, logs);
         watermarks = new Watermarks(state);
         timetable = new Timetable(env.nanos());
-        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, speakers::late);
+        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, speakers);
         timer = new Timer(env, this::advance);
         electedNanos = env.nanos();
         publishedNanos = electedNanos;

@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.cluster.tickets.Speakers;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.consensus.Lead;
@@ -30,7 +31,7 @@ final class ManagerLink {
     private final SnapshotClock clock;
     private final GatewayLogs logs;
     private final Watermarks watermarks;
-    private final Supplier<List<String>> lateNodes;
+    private final Speakers speakers;
     private final long term;
 
     private Advice advice = Advice.getDefaultInstance();
@@ -47,7 +48,7 @@ final class ManagerLink {
             SnapshotClock clock,
             GatewayLogs logs,
             Watermarks watermarks,
-            Supplier<List<String>> lateNodes) {
+            Speakers speakers) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
@@ -55,7 +56,7 @@ final class ManagerLink {
         this.clock = clock;
         this.logs = logs;
         this.watermarks = watermarks;
-        this.lateNodes = lateNodes;
+        this.speakers = speakers;
         term = env.random().nextLong() | 1;
         send(LeaderMessage.newBuilder()
                 .setElected(Elected.newBuilder()
@@ -123,7 +124,7 @@ final class ManagerLink {
                 .addAllDowntimes(state.downtimes())
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
-                .addAllRefusing(lateNodes.get())
+                .addAllRefusing(speakers.late()).addAllLateSenders(speakers.lateSenders())
                 .addAllTrailing(logs.trailing())
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())

@@ -1,5 +1,6 @@
 package io.starling.cluster.scopes;
 
+import java.util.List;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.ForwarderStatus;
@@ -77,13 +78,17 @@ final class ShownStatus {
     }
 
     private Optional<String> problem(String line) {
-        if (!SpacePrefix.hasPrefix(line)) {
+        List<String> named = SpacePrefix.nameAndLine(line);
+        if (!named.isEmpty()) {
+            return Optional.of(named.get(0)).filter(this::isInSight).map(space -> heading(space) + named.get(1));
+        } else if (!SpacePrefix.hasPrefix(line)) {
             return Optional.of(sight.cluster() ? line : HIDDEN_PROBLEMS);
         }
-        return owner(line)
-                .map(space ->
-                        (space.equals(sight.space().orElse(SpaceRules.DEFAULT)) ? "" : "In the space " + space + ": ")
-                                + SpacePrefix.plain(line));
+        return owner(line).map(space -> heading(space) + SpacePrefix.plain(line));
+    }
+
+    private String heading(String space) {
+        return space.equals(sight.space().orElse(SpaceRules.DEFAULT)) ? "" : "In the space " + space + ": ";
     }
 
     /** The space of something with this name, if the caller may see it. */

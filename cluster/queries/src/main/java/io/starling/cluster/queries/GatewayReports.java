@@ -1,5 +1,9 @@
 package io.starling.cluster.queries;
 
+import io.starling.cluster.timeline.Causes;
+import com.google.common.collect.Maps;
+import java.util.Objects;
+import java.util.Map;
 import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Address;
@@ -26,7 +30,8 @@ final class GatewayReports {
         private final int actor;
         private final DoubleConsumer querySeconds;
         private final DoubleConsumer staleQuerySeconds;
-        private final @Nullable GatewayMeters meters;
+        private final Map<String, DoubleConsumer> secondsByCause;
+ private final @Nullable GatewayMeters meters;
 
         private Reporter(Env env, int actor) {
             this.env = env;
@@ -35,13 +40,18 @@ final class GatewayReports {
                     env.meters().counter("query_seconds_total", "The time that standing queries have stood, summed.");
             staleQuerySeconds =
                     env.meters().counter("stale_query_seconds_total", "The part of that time that they were stale.");
+            secondsByCause = Maps.toMap(Causes.ALL, cause -> env.meters()
+                    .counter("stale_cause_seconds_total", "The time that standing queries were stale, by cause.", Map.of("cause", cause)));
             meters = actor == 0 ? new GatewayMeters(env.meters()) : null;
         }
 
         /** @param readers of fences' events, which count as streams in the status */
-        void report(GatewayStatus own, int readers, boolean allStale, double seconds) {
+        void report(GatewayStatus own, int readers, Map<String, Integer> staleByCause, double seconds) {
             querySeconds.accept(own.getQueries() * seconds);
-            staleQuerySeconds.accept((allStale ? own.getQueries() : own.getLateQueries()) * seconds);
+            staleByCause.forEach((cause, queries) -> {
+                staleQuerySeconds.accept(queries * seconds);
+                Objects.requireNonNull(secondsByCause.get(cause)).accept(queries * seconds);
+            });
             byActor.set(actor, own);
             if (meters != null) {
                 GatewayStatus.Builder all = sum();

@@ -313,7 +313,7 @@ final class QueryGateway implements Actor {
         reporter.report(
                 status.build(),
                 fences.readers(),
-                timeline.isStale(SpacePrefix.DEFAULT, snapshot, now),
+                streams.staleQueries(),
                 (now - reportedNanos) / 1e9);
         reportedNanos = now;
     }

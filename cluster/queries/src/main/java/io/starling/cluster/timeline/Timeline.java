@@ -38,7 +38,8 @@ public final class Timeline implements Follows.Cuts {
     private final ObjectArrayList<Watermarks> watermarks = new ObjectArrayList<>();
     private final ObjectArrayList<ClearCut> clear = new ObjectArrayList<>();
 
-    private ClearTimes newestClear = ClearTimes.getDefaultInstance();
+    private Map<Integer, String> sourcesBehind = Map.of();
+ private ClearTimes newestClear = ClearTimes.getDefaultInstance();
 
     /** A time has gone back of late, behind what pongs may have said. */
     private long pongsMisleadUntilNanos;
@@ -82,7 +83,8 @@ public final class Timeline implements Follows.Cuts {
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
         watermarks.add(new Watermarks(cut.getWatermarkFrom(), Map.copyOf(cut.getWatermarkNanosMap())));
-        onClear(cut.getClear());
+        sourcesBehind = cut.getSourcesBehindMap();
+ onClear(cut.getClear());
  lists.onCut(cut.getSnapshot(), cut.getClear());
     }
 
@@ -190,18 +192,23 @@ public final class Timeline implements Follows.Cuts {
     /** Why all results at the snapshot are stale. */
     public StaleCause whyStale(int space, long snapshot, long nowNanos) {
         int newest = snapshots.size() - 1;
-        String name = spaces.nameOf(space);
         if (newest < 0 || lease.refusal(nowNanos).isPresent() || spaces.mayBeDeleted(space, nowNanos)) {
             return Causes.CUT_OFF;
-        } else if (arrivedNanos.topLong() - watermarkNanos(space, newest) > Freshness.STALE_NANOS) {
-            return Causes.source("");
         }
-        long dueNanos = nowNanos - Freshness.STALE_NANOS;
-        boolean keepsUp = ageNanos(snapshot, nowNanos) <= Freshness.STALE_NANOS && newestClear.getNanos() - dueNanos >= 0;
-        if (keepsUp && lacksWritesBefore(space, snapshot, dueNanos + Freshness.LIST_WAIT_NANOS)) {
-            return Causes.write(newestClear.getUnlistedOrDefault(name, Unlisted.getDefaultInstance()).getSender(), "");
+        // What has only aged with the cuts, or with the snapshot, is neither a writer's doing nor a source's.
+        long cutNanos = newestClear.getMadeNanos();
+        Unlisted unlisted = newestClear.getUnlistedOrDefault(spaces.nameOf(space), Unlisted.getDefaultInstance());
+        long writeNanos = cutNanos - clear.top().nanos(spaces.nameOf(space));
+        long sourceNanos = cutNanos - watermarkNanos(space, newest);
+        long lateNanos = Math.max(ageNanos(snapshot, nowNanos), nowNanos - newestClear.getNanos());
+        if (sourceNanos > Math.max(Freshness.PROMISED_NANOS / 2, lateNanos)) {
+            return Causes.source(sourcesBehind.getOrDefault(space, ""));
+        } else if (lateNanos > Freshness.STALE_NANOS && writeNanos <= lateNanos) {
+            return Causes.LATE;
         }
-        return keepsUp && watermarks.top().nanos.containsKey(space) && snapshot >= warnedBefore ? Causes.source("") : Causes.LATE;
+        return lacksWritesBefore(space, snapshot, nowNanos - Freshness.PROMISED_NANOS / 2) || snapshot < warnedBefore
+                ? Causes.write(unlisted.getSender(), "")
+                : watermarks.top().nanos.containsKey(space) ? Causes.source(sourcesBehind.getOrDefault(space, "")) : Causes.LATE;
     }
 
     /** Whether the snapshot may lack a write that was tried before this time. If not, no spot counts for it. */

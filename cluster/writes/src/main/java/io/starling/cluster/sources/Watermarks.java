@@ -1,5 +1,7 @@
 package io.starling.cluster.sources;
 
+import io.starling.cluster.env.Freshness;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.VouchReply;
@@ -38,7 +40,8 @@ public final class Watermarks {
     private final Map<String, Parts> sources = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
 
-    private long termStart;
+    private final Map<Integer, String> behind = new TreeMap<>();
+ private long termStart;
     private long previousTermStart;
 
     private static final class Gateway {
@@ -88,10 +91,15 @@ public final class Watermarks {
             gateway.notice = notice.build();
         }
         Map<Integer, Long> oldest = new TreeMap<>();
+ behind.clear();
         for (SourceRecord record : registrar.registry().all()) {
             if (record.getPhase() == Phase.REGISTERED) {
-                oldest.merge(
-                        SpacePrefix.spaceOf(record.getName()), partsOf(record).oldest(), Math::min);
+                int space = SpacePrefix.spaceOf(record.getName());
+                long watermark = partsOf(record).oldest();
+                if (oldest.merge(space, watermark, Math::min) == watermark
+                        && MICROSECONDS.toNanos(entry.getSnapshot() - watermark) > Freshness.PROMISED_NANOS / 2) {
+                    behind.put(space, SpacePrefix.plain(record.getName()));
+                }
             }
         }
         sources.keySet().removeIf(name -> registrar.registry().named(name).getPhase() != Phase.REGISTERED);
@@ -135,12 +143,12 @@ public final class Watermarks {
         }
         if (state.commit().hasSources()) {
             SourcesCommit oldest = state.commit().getSources();
-            notice.getSourcesBuilder().putAllWatermarks(oldest.getOfSpacesMap());
+            notice.getSourcesBuilder().putAllWatermarks(oldest.getOfSpacesMap()).putAllBehind(behind);
             if (oldest.getWatermark() != Long.MAX_VALUE) {
                 notice.getSourcesBuilder().putWatermarks(SpacePrefix.DEFAULT, oldest.getWatermark());
             }
         }
-        spacesWithSenderBehind().forEach(space -> notice.getSourcesBuilder().putWatermarks(space, 0));
+        spacesWithSenderBehind().forEach(space -> notice.getSourcesBuilder().putWatermarks(space, 0).removeBehind(space));
     }
 
     public void describe(CutNews.Builder news) {

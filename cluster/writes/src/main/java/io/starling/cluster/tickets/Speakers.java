@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.wire.LateSender;
 import io.starling.cluster.wire.Unlisted;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -36,7 +37,9 @@ public final class Speakers {
     /** If cuts are further apart, the leader may have been the one that did not listen. */
     private static final long LISTENING_NANOS = MILLISECONDS.toNanos(120);
 
-    private record Speaking(String node, long incarnation) {
+    private static final int MOST_NAMED = 20;
+
+ private record Speaking(String node, long incarnation) {
         static Speaking of(NodeRecord gateway) {
             return new Speaking(gateway.getPeer().getNode(), gateway.getPeer().getIncarnation());
         }
@@ -234,6 +237,21 @@ public final class Speakers {
                 .toList();
     }
 
+    /** For each of those nodes and each space, who sent the oldest write there, if it has named itself. */
+    public List<LateSender> lateSenders() {
+        List<LateSender> senders = new ArrayList<>();
+        for (Speaker speaker : speakers.values()) {
+            speaker.word.getSpacesList().stream()
+                    .filter(space -> speaker.failing && !space.getSender().isEmpty() && !space.getLimited())
+                    .filter(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS)
+                    .forEach(space -> senders.add(LateSender.newBuilder()
+                            .setSpace(space.getName())
+                            .setName(space.getSender())
+                            .build()));
+        }
+        return senders.stream().distinct().limit(MOST_NAMED).toList();
+    }
+
     private static void add(Speaker speaker, ClearNotice.Builder notice, ClearCommit.Builder commit, long nowNanos) {
         boolean awaited = speaker.isAwaited(nowNanos);
         long wordAgeNanos = speaker.ageNanos(notice.getTime(), nowNanos);
@@ -268,7 +286,7 @@ public final class Speakers {
         Unlisted.Builder all = notice.getUnlistedOrDefault(space.getName(), Unlisted.getDefaultInstance()).toBuilder()
                 .addAllEditions(own.getEditionsList());
         if (ageNanos >= all.getAgeNanos()) {
-            all.setAgeNanos(ageNanos).setSender(own.getSender());
+            all.setAgeNanos(ageNanos).setSender(own.getAgeNanos() == 0 ? space.getSender() : own.getSender());
         }
         notice.putUnlisted(space.getName(), all.build())
                 .setAllListed(notice.getAllListed() && (space.getLimited() || ageNanos < Freshness.GRACE_NANOS));

@@ -7,6 +7,9 @@
  * {@link io.starling.cluster.tickets.Herald} and any {@link io.starling.cluster.tickets.Witness}. The leader's
  * {@link io.starling.cluster.tickets.Speakers} make of all words one time for each space, up to which a cut is
  * <i>clear</i>. That time ages by itself, so whatever fails on the way makes results stale.
+ *
+ * <p>A gateway's {@link io.starling.cluster.tickets.LateWrites} tell all gateways where its failed writes could change results, so
+ * that only those need be stale.
  */
 @NullMarked
 package io.starling.cluster.tickets;

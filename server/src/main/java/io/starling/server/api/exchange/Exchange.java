@@ -291,6 +291,11 @@ public final class Exchange implements Budget.Holder {
             }
 
             @Override
+            public boolean isShownIds() {
+                return scope != null && scope.isShownIds();
+            }
+
+            @Override
             public boolean isAbandoned() {
                 return over.isDone();
             }

@@ -35,7 +35,7 @@ final class AskCall extends RepliedCall<Questions> {
             send(ByteString.EMPTY);
         }
         for (Question question : questions.getQuestionsList()) {
-            Asked asked = new Asked(question.getNumber(), expectReply(1));
+            Asked asked = new Asked(question.getNumber(), scope.isShownIds(), expectReply(1));
             try {
                 QueryRules.checkKnown("the question", question);
                 check(question.getQuery());
@@ -53,7 +53,7 @@ final class AskCall extends RepliedCall<Questions> {
         }
     }
 
-    private record Asked(long number, Consumer<ByteString> reply) implements Reply<Answers> {
+    private record Asked(long number, boolean isShownIds, Consumer<ByteString> reply) implements Reply<Answers> {
         @Override
         public void done(Answers parts) {
             ByteString answer = parts.joined();

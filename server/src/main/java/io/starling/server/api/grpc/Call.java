@@ -216,6 +216,11 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             }
 
             @Override
+            public boolean isShownIds() {
+                return scope.isShownIds();
+            }
+
+            @Override
             public boolean isAbandoned() {
                 return closed;
             }

@@ -1,5 +1,6 @@
 package io.starling.server.api.grpc;
 
+import io.starling.cluster.timeline.Causes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
@@ -81,6 +82,11 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     @Override
+    public boolean isShownIds() {
+        return scope.isShownIds();
+    }
+
+    @Override
     public long takenBytes() {
         return transmittedBytes();
     }
@@ -92,9 +98,9 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
         }
         try {
             WatchFrame.Builder frame =
-                    WatchFrame.newBuilder().mergeFrom(message).setStale(true);
+                    WatchFrame.newBuilder().mergeFrom(message).setStale(true).setStaleBecause(Causes.LATE);
             if (frame.hasProgress()) {
-                frame.getProgressBuilder().setStale(true);
+                frame.getProgressBuilder().setStale(true).setStaleBecause(Causes.LATE);
             }
             return frame.build().toByteString();
         } catch (InvalidProtocolBufferException broken) {

@@ -1,5 +1,6 @@
 package io.starling.server.api.guard;
 
+import com.google.common.base.CharMatcher;
 import io.grpc.Status;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.ClusterStatus;
@@ -31,13 +32,19 @@ public final class Scope {
         }
     }
 
-    public final Caller caller;
+    private static final int MOST_CLIENT_BYTES = 64;
+
+ public final Caller caller;
     public final String space;
     public final Ports ports;
+    /** The name that the caller has given itself, if any. */
+    public final String client;
+
     private final boolean chosen;
     private final boolean shared;
 
-    private Scope(Caller caller, String space, Ports ports, boolean chosen, boolean shared) {
+    private Scope(Caller caller, String space, Ports ports, String client, boolean chosen, boolean shared) {
+ this.client = client;
         this.caller = caller;
         this.space = space;
         this.ports = ports;
@@ -63,7 +70,7 @@ public final class Scope {
         Optional<Ports> ports = node.spaces().find(space);
         // By an old list, a read might reach a deleted space of the same name. The ledger refuses such a write.
         if (ports.isPresent() && (current || needed != Role.READ || space.equals(SpaceRules.DEFAULT))) {
-            return new Scope(caller, space, ports.get(), named != null, mayBeShared(node.admin(), Optional.of(node)));
+            return new Scope(caller, space, ports.get(), "", named != null, mayBeShared(node.admin(), Optional.of(node)));
         } else if (current) {
             throw new Refused(HttpResponseStatus.NOT_FOUND, Status.Code.NOT_FOUND, SpaceRules.unknown(space));
         }
@@ -71,6 +78,21 @@ public final class Scope {
                 HttpResponseStatus.SERVICE_UNAVAILABLE,
                 Status.Code.UNAVAILABLE,
                 node.queries().unready().map(Unready::reason).orElse(SpacePort.NOT_CURRENT));
+    }
+
+    /** Takes the header by which the caller names itself. Throws {@link BadInput} if that is no name. */
+    public Scope calledBy(@Nullable String name) {
+        if (name == null) {
+            return this;
+        } else if (name.length() > MOST_CLIENT_BYTES || !CharMatcher.inRange(' ', '~').matchesAllOf(name)) {
+            throw BadInput.of("Starling-Client must have at most %d printable ASCII characters", MOST_CLIENT_BYTES);
+        }
+        return new Scope(caller, space, ports, name, chosen, shared);
+    }
+
+    /** Whether the caller may be told the ids of other callers' late writes. */
+    public boolean isShownIds() {
+        return caller.has(Role.ADMIN);
     }
 
     /** Takes the snapshot that made the space which the call means, if it says so. */

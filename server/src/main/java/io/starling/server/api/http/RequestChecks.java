@@ -72,7 +72,7 @@ final class RequestChecks {
         headers.set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
                         "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id,"
-                                + " starling-sent, starling-deadline, starling-held, starling-space")
+                                + " starling-sent, starling-deadline, starling-held, starling-space, starling-client")
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, DELETE")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;
@@ -148,7 +148,7 @@ final class RequestChecks {
         }
         try {
             exchange.setScope(
-                    Scope.of(ports, caller, needed, named.stream().findAny().orElse(null)));
+                    Scope.of(ports, caller, needed, named.stream().findAny().orElse(null)).calledBy(exchange.request.headers().get(CallHeaders.CLIENT.name())));
         } catch (Scope.Refused refused) {
             throw new Refusal(refused.http, refused.reason);
         }

@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.json.CauseJson;
 import io.starling.server.api.json.ReadyMembers;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,8 @@ final class News {
     HeldResult result;
 
     long snapshot;
-    boolean stale;
+    /** From {@link CauseJson}. It is empty unless the result is stale. */
+ byte[] cause = CauseJson.NONE;
 
     /** False while pieces of the result are still to come. */
     boolean whole;

@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.json.CauseJson;
 import io.starling.server.api.exchange.LineOutput;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,7 +64,7 @@ final class Newsroom {
         News news = all.get(index);
         HeldResult result = news.result;
         if (result != null) {
-            news.stale |= late;
+            news.cause = late && news.cause.length == 0 ? CauseJson.LATE : news.cause;
             lines.write(result, news, output);
             result.news = HeldResult.NO_NEWS;
         }

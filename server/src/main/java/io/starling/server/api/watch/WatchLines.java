@@ -1,5 +1,7 @@
 package io.starling.server.api.watch;
 
+import io.starling.api.v1.StaleCause;
+import io.starling.server.api.json.CauseJson;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.ChangeReader;
@@ -151,6 +153,7 @@ final class WatchLines {
         Progress progress = null;
         long snapshot = 0;
         boolean stale = false;
+ byte[] cause = CauseJson.LATE;
         byte[] frame = frames.open(index).bytes();
         packed.open(frame, 0, 0);
         for (Fields field = frames.open(index); field.next(); ) {
@@ -163,6 +166,7 @@ final class WatchLines {
                 case WatchFrame.PACKED_FIELD_NUMBER -> packed.open(frame, field.start(), field.end());
                 case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = field.value();
                 case WatchFrame.STALE_FIELD_NUMBER -> stale = field.value() != 0;
+ case WatchFrame.STALE_BECAUSE_FIELD_NUMBER -> cause = CauseJson.of(StaleCause.parser().parseFrom(field.bytes(), field.start(), length));
                 default -> {}
             }
         }
@@ -174,7 +178,7 @@ final class WatchLines {
             slice.prefetch(results);
             for (int i = 0; i < slice.size(); i++) {
                 slice.open(i, frame, snapshot, change);
-                onResult(output, slice.number(i), slice.hasMore(i), snapshot, stale);
+                onResult(output, slice.number(i), slice.hasMore(i), snapshot, stale ? cause : CauseJson.NONE);
             }
         }
         return progress;
@@ -239,7 +243,7 @@ final class WatchLines {
     }
 
     /** The reader of changes is at its change. */
-    private void onResult(LineOutput output, int number, boolean more, long snapshot, boolean stale)
+    private void onResult(LineOutput output, int number, boolean more, long snapshot, byte[] cause)
             throws IOException {
         HeldResult held = numbered(number);
         if (held == null) {
@@ -250,7 +254,7 @@ final class WatchLines {
         }
         News news = newsroom.of(held);
         news.snapshot = snapshot;
-        news.stale = stale;
+        news.cause = cause;
         news.whole = !more;
         heldBytes -= held.bytes();
         held.apply(change, ready, news);
@@ -282,6 +286,11 @@ final class WatchLines {
             }
         }
         ByteBuilder line = output.next().add(']');
+        if (progress.hasStaleBecause() && (progress.getStale() || !newsroom.late)) {
+            line.add(CauseJson.of(progress.getStaleBecause()));
+        } else if (progress.getStale() || newsroom.late) {
+            line.add(CauseJson.LATE);
+        }
         if (progress.getEverywhere()) {
             line.add(EVERYWHERE);
         }

@@ -169,6 +169,11 @@ public final class WatchStream implements QueryPort.Subscriber {
     }
 
     @Override
+    public boolean isShownIds() {
+        return exchange.scope().isShownIds();
+    }
+
+    @Override
     public long backlogBytes() {
         return rounds.backlogBytes();
     }

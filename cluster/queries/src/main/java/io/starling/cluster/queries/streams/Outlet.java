@@ -53,7 +53,8 @@ final class Outlet {
 
     private @Nullable LateResults late;
     private long limitBytes = BASE_BACKLOG_BYTES;
-    private int otherwiseStale;
+    private int lateQueries;
+ private int costlyQueries;
  private long readNanos;
     private long lastBacklogBytes;
     private long lastTakenBytes;
@@ -228,7 +229,7 @@ final class Outlet {
                 if (rest.getStale()) {
                     progress.setStaleBecause(rest.getStaleBecause());
                 }
-                staleness.finish(progress, otherwiseStale, nowNanos);
+                staleness.finish(progress, Math.max(lateQueries, costlyQueries), nowNanos);
                 rest.setProgress(progress);
             }
             send(frame, rest);
@@ -253,9 +254,22 @@ final class Outlet {
 
     /** Gives a progress the cause of the queries that are stale by themselves, of which so many have been set aside. */
     void blame(Progress.Builder progress, int stale, int costly) {
-        otherwiseStale = Math.max(costly, stale - costly);
+        costlyQueries = Math.min(costly, stale);
+ lateQueries = stale - costlyQueries;
         if (stale > 0) {
             progress.setStaleBecause(2 * costly > stale ? Causes.COSTLY : Causes.LATE);
+        }
+    }
+
+    /** Adds those of the stream's queries that are stale at the snapshot to the counts of their causes. */
+    void countStale(long snapshot, int queries, long nowNanos, Map<String, Integer> counts) {
+        if (staleness.areAllStale(snapshot, nowNanos)) {
+            counts.merge(timeline.whyStale(space, snapshot, nowNanos).getCause(), queries, Integer::sum);
+        } else if (!isSlow() && lateQueries + costlyQueries + staleness.markedQueries() > 0) {
+            counts.merge(Causes.LATE.getCause(), lateQueries, Integer::sum);
+            counts.merge(Causes.COSTLY.getCause(), costlyQueries, Integer::sum);
+            int others = Math.max(0, queries - lateQueries - costlyQueries);
+            counts.merge(Causes.WRITE, Math.min(others, staleness.markedQueries()), Integer::sum);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.starling.cluster.queries.streams;
 
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.GatewayStatus;
@@ -217,6 +219,20 @@ public final class Streams {
                 .setLateQueries(late)
                 .setSlowStreams(slow);
         return largest == null ? timeline.newest() : largest.progression.snapshot();
+    }
+
+    /** How many queries are stale, by cause. */
+    public Map<String, Integer> staleQueries() {
+        Map<String, Integer> counts = new TreeMap<>();
+        long now = env.nanos();
+        for (WatchStream stream : open) {
+            // A slow subscriber's own lateness is not the cluster's.
+            long snapshot = stream.outlet.isSlow() || stream.progression.snapshot() == 0
+                    ? Math.min(timeline.newest(), stream.outlet.staleness.sendsThrough())
+                    : stream.progression.snapshot();
+            stream.outlet.countStale(snapshot, stream.queries(), now, counts);
+        }
+        return counts;
     }
 
     void onNews(WatchStream stream) {
