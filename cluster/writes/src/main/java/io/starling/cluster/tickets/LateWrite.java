@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class LateWrite {
     static final Comparator<LateWrite> OLDEST_FIRST = Comparator.comparing(
                     (LateWrite write) -> write.question.ticket(), TicketBook.OLDEST_FIRST)
-            .thenComparingInt(write -> write.question.index());
+            .thenComparingLong(write -> write.number);
 
     static final Comparator<LateWrite> FIRST_DUE = ((Comparator<LateWrite>)
                     (one, other) -> Long.signum(one.dueNanos - other.dueNanos))
             .thenComparing(OLDEST_FIRST);
 
-    final TicketBook.Question question;
+    private final long number;
+ final TicketBook.Question question;
     final String spaceName;
     final int space;
     final String id;
@@ -39,7 +40,8 @@ final class LateWrite {
 
     
 
-    LateWrite(String spaceName, TicketBook.Question question) {
+    LateWrite(long number, String spaceName, TicketBook.Question question) {
+ this.number = number;
         this.question = question;
         this.spaceName = spaceName;
         byte[] bytes = question.write().row().toByteArray();

@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
@@ -57,14 +58,15 @@ public final class LateWrites {
     private static final long MOST_PACE_NANOS = Freshness.LIST_WAIT_NANOS / 2;
     private static final long KEEP_NANOS = MILLISECONDS.toNanos(100);
 
-    /** A snapshot that was committed by this time has the writes, unless they have lapsed. */
+    /** The cut that passes this time has the writes, or counts them as unlisted, unless they have lapsed. */
     private static final class Leaving {
         final List<LateWrite> writes = new ArrayList<>();
         long sinceNanos;
         long snapshot;
     }
 
-    private record Taken(Entry ticket, int space) {}
+    /** It has the missing writes by their indexes. */
+    private record Taken(Entry ticket, String space, int spaceNumber, Map<Integer, LateWrite> writes) {}
 
     private final Env env;
     private final Voice voice;
@@ -77,8 +79,7 @@ public final class LateWrites {
     private final Timer pace;
     private final long mostBytes;
 
-    /** By their indexes. */
-    private final Map<Entry, Map<Integer, LateWrite>> tickets = new LinkedHashMap<>();
+    private final Map<Entry, Taken> tickets = new LinkedHashMap<>();
 
     private final TreeSet<LateWrite> toAsk = new TreeSet<>(LateWrite.FIRST_DUE);
     private final ArrayDeque<Leaving> leaving = new ArrayDeque<>();
@@ -88,7 +89,8 @@ public final class LateWrites {
     private final Map<Entry, Edition> sent = new LinkedHashMap<>();
 
     private final Set<Address> askers = new LinkedHashSet<>();
-    private long bytes;
+    private long numbered;
+ private long bytes;
     private long allowedBytes;
     private long earnedNanos;
     private long cutNanos;
@@ -150,16 +152,21 @@ public final class LateWrites {
         long now = env.nanos();
         sent.forEach(voice.book::onListed);
         sent.clear();
-        tickets.entrySet().removeIf(each -> {
-            if (each.getKey().isClosed()) {
-                each.getValue().values().forEach(this::leave);
-                return true;
+        earn(now);
+        List<String> spaces = voice.book.spacesWithFailures();
+        Set<String> beyond = spaces.stream()
+                .filter(space -> voice.book.isBeyondList(space, roomBytes()))
+                .collect(Collectors.toSet());
+        tickets.values().removeIf(taken -> {
+            boolean leaves = taken.ticket.isClosed() || beyond.contains(taken.space);
+            if (leaves) {
+                voice.book.giveBack(taken.ticket);
+                taken.writes.values().forEach(this::leave);
             }
-            return false;
+            return leaves;
         });
         if (env.level().current() >= Level.SEVEN && now - cutNanos < Freshness.GRACE_NANOS) {
-            takeMore(now);
-        }
+            takeMore(spaces.stream().filter(space -> !beyond.contains(space)).toList(), now); }
         if (bytes > 0) {
             askWhatIsDue(now);
             if (now - keptNanos >= KEEP_NANOS) {
@@ -170,16 +177,23 @@ public final class LateWrites {
         }
     }
 
-    private void takeMore(long nowNanos) {
+    private void earn(long nowNanos) {
         long ticks = Math.min(TICKS_PER_FILLING, (nowNanos - earnedNanos + Sieve.TICK_NANOS / 2) / Sieve.TICK_NANOS);
         earnedNanos = nowNanos;
         allowedBytes = Math.min(mostBytes, allowedBytes + ticks * mostBytes / TICKS_PER_FILLING);
+        }
+
+    private long roomBytes() {
+        return Math.min(allowedBytes, mostBytes - bytes);
+    }
+
+    private void takeMore(List<String> spaces, long nowNanos) {
         long before = bytes;
-        for (String space : voice.book.spacesWithFailures()) {
+        for (String space : spaces) {
             // To list only some would keep nothing fresh, so an overload costs nothing here.
             while (bytes - before < mostBytes / PARTS_PER_TICK && !voice.book.isStaleAnyway(space)) {
                 List<Question> missing = voice.book.takeForList(
-                        space, nowNanos - Freshness.LISTED_NANOS, Math.min(allowedBytes, mostBytes - bytes));
+                        space, nowNanos - Freshness.LISTED_NANOS, roomBytes());
                 if (missing.isEmpty()) {
                     break;
                 }
@@ -193,7 +207,7 @@ public final class LateWrites {
     }
 
     private void take(String space, List<Question> missing, long nowNanos) {
-        List<LateWrite> writes = missing.stream().map(each -> new LateWrite(space, each)).toList();
+        List<LateWrite> writes = missing.stream().map(each -> new LateWrite(++numbered, space, each)).toList();
         int number = writes.get(0).space;
         if (!writes.stream().allMatch(write -> write.isPlain)
                 || accounts.named(space).filter(account -> account.number == number).isEmpty()) {
@@ -209,13 +223,14 @@ public final class LateWrites {
             allowedBytes -= write.bytes();
             charge(write.bytes());
         }
-        tickets.put(missing.get(0).ticket(), byIndex);
-        unsent.add(new Taken(missing.get(0).ticket(), number));
+        var taken = new Taken(missing.get(0).ticket(), space, number, byIndex);
+        tickets.put(taken.ticket, taken);
+        unsent.add(taken);
     }
 
     private void onFound(Question question) {
-        Map<Integer, LateWrite> byIndex = tickets.get(question.ticket());
-        LateWrite write = byIndex == null ? null : byIndex.remove(question.index());
+        Taken taken = tickets.get(question.ticket());
+        LateWrite write = taken == null ? null : taken.writes.remove(question.index());
         if (write != null) {
             leave(write);
         }
@@ -266,7 +281,9 @@ public final class LateWrites {
                 .setNode(env.self().node())
                 .setIncarnation(env.incarnation())
                 .setSerial(bulletins.send(whereabouts.through()));
-        unsent.forEach(taken -> sent.put(taken.ticket, edition.setSpace(taken.space).build()));
+        unsent.stream()
+                .filter(taken -> tickets.containsKey(taken.ticket))
+                .forEach(taken -> sent.put(taken.ticket, edition.setSpace(taken.spaceNumber).build()));
         unsent.clear();
         if (!askers.isEmpty()) {
             bulletins.sendWhole(askers);

@@ -250,6 +250,22 @@ long untakenBytes;
         }
     }
 
+    /** Whether the space is stale for writes that the list cannot take with so many bytes more, so that the list is of no use. */
+    synchronized boolean isBeyondList(String space, long mostBytes) {
+        Page page = pages.get(space);
+        return page != null
+                && ((page.untakenBytes > mostBytes && ageNanos(page.untaken, env.nanos()) >= Freshness.GRACE_NANOS)
+                        || (page.overflow != null && !page.overflow.closed));
+    }
+
+    /** It is in the list no more, and may be taken again. */
+    synchronized void giveBack(Entry ticket) {
+        if (ticket.rows != null && ticket.page.untaken.add(ticket)) {
+            ticket.page.untakenBytes += ticket.rows.bytes();
+            ticket.page.unlisted.add(ticket);
+        }
+    }
+
     private static void take(Entry ticket) {
         if (ticket.rows != null && ticket.page.untaken.remove(ticket)) {
             ticket.page.untakenBytes -= ticket.rows.bytes();
