@@ -48,7 +48,11 @@ public final class LateWrites {
 
     private static final int PARTS_PER_TICK = 4;
 
-    private static final int MOST_QUESTIONS_PER_TICK = 1000;
+    /** It asks the ledger about more only while that finds them. */
+    private static final int QUESTIONS_PER_TICK = 64;
+
+    private static final int QUESTIONS_PER_FIND = 4;
+    private static final int MOST_QUESTIONS_PER_TICK = 4000;
     private static final int QUESTIONS_PER_CHANGE = 8;
     private static final int MOST_DOUBLINGS = 7;
 
@@ -89,7 +93,8 @@ public final class LateWrites {
     private final Map<Entry, Edition> sent = new LinkedHashMap<>();
 
     private final Set<Address> askers = new LinkedHashSet<>();
-    private long numbered;
+    private int finds;
+ private long numbered;
  private long bytes;
     private long allowedBytes;
     private long earnedNanos;
@@ -218,7 +223,7 @@ public final class LateWrites {
             byIndex.put(write.question.index(), write);
             write.spot = write.place == Bulletins.ANYWHERE ? null : bulletins.begin(write.place, write);
             whereabouts.add(write);
-            write.dueNanos = nowNanos + Freshness.GRACE_NANOS;
+            write.dueNanos = nowNanos;
             toAsk.add(write);
             allowedBytes -= write.bytes();
             charge(write.bytes());
@@ -231,8 +236,8 @@ public final class LateWrites {
     private void onFound(Question question) {
         Taken taken = tickets.get(question.ticket());
         LateWrite write = taken == null ? null : taken.writes.remove(question.index());
-        if (write != null) {
-            leave(write);
+        if (write != null) { finds++;
+ leave(write);
         }
     }
 
@@ -246,11 +251,11 @@ public final class LateWrites {
         leaving.getLast().writes.add(write);
     }
 
-    /** The change may be that one of them has applied. */
+    /** The change may be that one of them has applied, so they go before those that are only due. */
     private void askSoon(Collection<LateWrite> ofOneObject) {
         for (LateWrite write : Iterables.limit(ofOneObject, QUESTIONS_PER_CHANGE)) {
             if (toAsk.remove(write)) {
-                write.dueNanos = env.nanos();
+                write.dueNanos = env.nanos() - Freshness.LAPSE_NANOS;
                 write.attempts = 0;
                 toAsk.add(write);
             }
@@ -258,7 +263,9 @@ public final class LateWrites {
     }
 
     private void askWhatIsDue(long nowNanos) {
-        for (int left = MOST_QUESTIONS_PER_TICK; left > 0 && !toAsk.isEmpty() && toAsk.first().dueNanos - nowNanos <= 0; left--) {
+        int most = Math.min(MOST_QUESTIONS_PER_TICK, QUESTIONS_PER_TICK + QUESTIONS_PER_FIND * finds);
+ finds = 0;
+ for (int left = most; left > 0 && !toAsk.isEmpty() && toAsk.first().dueNanos - nowNanos <= 0; left--) {
             LateWrite write = toAsk.first();
             toAsk.remove(write);
             sieve.askOnce(write.spaceName, write.question, write.attempts);

@@ -38,9 +38,12 @@ final class Whereabouts {
         @Override
         public void onSighting(Followed sighted, @Nullable Member before) {
             changed.add(this);
-            knownSubjects += known ? 0 : 1;
-            known = true;
-            onChange.accept(writes);
+            if (known) {
+                onChange.accept(writes);
+            } else {
+                known = true;
+                knownSubjects++;
+            }
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.starling.server.api.guard;
 
+import io.starling.model.BadInput;
 import com.google.common.base.CharMatcher;
 import io.grpc.Status;
 import io.netty.handler.codec.http.HttpResponseStatus;
