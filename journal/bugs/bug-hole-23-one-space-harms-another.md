@@ -37,3 +37,4 @@ The same test had a returning node fetch faster than it thinned, so whole files 
 **A full disk still cost other spaces their events.** A copy had to fit into the room of new events, which a burst uses up, and then whole files went. So did they in a start on a full disk, and in a replay that did not yet know of the spaces.
 Now one copy may take the part of the margin that no event or batch gets. If other programs have taken even that, no file goes, and new events wait as on any full disk.
 A start thins too, and the catalog is saved before the first events of a cluster with spaces. `ThinningTest` and `FullDiskOfSpacesTest` fail without this. No test covers the saving of the catalog.
+On a real node with a disk of 512 MB, a start with 25 MB free and a lower `--event-gb` left the quiet space 0 of its 400 events before, and all 400 now. A burst with 75 MB free cost it none in either build.
