@@ -281,7 +281,7 @@ final class LedgerDrill implements AutoCloseable {
     }
 
     private long loadingBatches() {
-        return (fleet.slots + loadingRows() - 1) / loadingRows();
+        return (fleet.slots + loadingRows() - 1L) / loadingRows();
     }
 
     private int loadingRows() {

@@ -1,12 +1,12 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.ledger.table.ImageWindow;
 import com.google.common.collect.Streams;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.StoredFiles;
-import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.storage.Expected;
@@ -34,8 +34,7 @@ final class Checkpoints {
 
     private static final int LEAST_SLICE_BYTES = 16 << 10;
 
-    /** A slice is encoded in several turns, since a round may be waiting for the thread. */
-    private static final int BYTES_PER_TURN = 32 << 10;
+    
 
     private final Env env;
     private final Env.Lane lane;
@@ -232,18 +231,21 @@ final class Checkpoints {
         }
     }
 
-    /** A copy's table on its way to the disk. The copy goes on taking steps between the slices. */
+    /** A copy's table on its way to the disk. The lane encodes it, and the copy goes on taking steps meanwhile. */
     private final class Saving {
         private final ShardCopy copy;
         private final long step;
         private final long met;
-        private final TableImage image;
+        private final ImageWindow image;
         private final long startNanos = env.nanos();
 
         /** The disk is running short, so the next checkpoint follows at once. */
         private final boolean hurried;
 
-        private int nextPart;
+        // The lane sets these for each slice.
+        private long partBytes;
+        private long writtenBytes;
+        private long encodingNanos;
 
         Saving(ShardCopy copy, boolean hurried) {
             this.hurried = hurried;
@@ -251,7 +253,7 @@ final class Checkpoints {
             step = copy.step;
             met = copy.table.fences.met();
             fences.beforeCheckpoint(copy.shard, lane);
-            image = copy.table.image();
+            image = new ImageWindow(copy.table);
             superseded = 0;
             ownWriter.add(head(copy.shard, step, copy.snapshot));
             saving++;
@@ -259,39 +261,43 @@ final class Checkpoints {
 
         void writeSlice() {
             boolean overdue = hurried || log.loggedBytes() - dueBytes >= copies.tableBytes();
-            boolean hasRoom = true;
-            for (int from = ownWriter.bytes(); hasRoom && nextPart < image.partCount(); ) {
-                if (!overdue && ownWriter.bytes() - from >= BYTES_PER_TURN) {
-                    env.execute(this::goOn);
-                    return;
-                }
-                ImagePart part = image.part(nextPart++);
-                dueBytes += (long) LOG_BYTES_PER_SAVED_BYTE * part.getSerializedSize();
-                hasRoom = ownWriter.add(part) && (overdue || ownWriter.bytes() < sliceBytes);
-            }
-            if (nextPart < image.partCount()) {
-                submit(ownWriter::writeSlice, this::onSliceWritten);
-                return;
-            }
-            image.close();
-            submit(() -> ownWriter.finish(copy.shard), () -> {
-                saving--;
-                copy.saved = Math.max(copy.saved, step);
-                copy.savedMet = Math.max(copy.savedMet, met);
-                seconds.accept((env.nanos() - startNanos) / 1e9);
-                if (hurried && !held) {
-                    tick();
-                }
+            long enoughBytes = overdue ? Long.MAX_VALUE : sliceBytes;
+            image.fill();
+            long submittedNanos = env.nanos();
+            lane.submit(() -> writeOnLane(enoughBytes), () -> {
+                dueBytes += LOG_BYTES_PER_SAVED_BYTE * partBytes;
+                sliceBytes = LEAST_SLICE_BYTES
+                        + writtenBytes * SLICE_NANOS / Math.max(1, env.nanos() - submittedNanos - encodingNanos);
+                onSliceWritten();
             });
         }
 
-        private void submit(Runnable write, Runnable then) {
-            long bytes = ownWriter.bytes();
-            long submittedNanos = env.nanos();
-            lane.submit(write, () -> {
-                sliceBytes = LEAST_SLICE_BYTES + bytes * SLICE_NANOS / Math.max(1, env.nanos() - submittedNanos);
-                then.run();
-            });
+        private void writeOnLane(long enoughBytes) {
+            long beganNanos = env.nanos();
+            partBytes = 0;
+            for (boolean hasRoom = true; hasRoom && image.hasNext(); ) {
+                ImagePart part = image.next();
+                partBytes += part.getSerializedSize();
+                hasRoom = ownWriter.add(part) && ownWriter.bytes() < enoughBytes;
+            }
+            writtenBytes = ownWriter.bytes();
+            encodingNanos = env.nanos() - beganNanos;
+            if (image.isDone()) {
+                ownWriter.finish(copy.shard);
+            } else {
+                ownWriter.writeSlice();
+            }
+        }
+
+        private void onSaved() {
+            image.close();
+            saving--;
+            copy.saved = Math.max(copy.saved, step);
+            copy.savedMet = Math.max(copy.savedMet, met);
+            seconds.accept((env.nanos() - startNanos) / 1e9);
+            if (hurried && !held) {
+                tick();
+            }
         }
 
         /** It must not replace a later checkpoint, nor bring a deleted one back. */
@@ -299,16 +305,8 @@ final class Checkpoints {
             return copies.any(copy.shard) == copy && !Masks.has(superseded, copy.shard) && copy.saved < step;
         }
 
-        private void goOn() {
-            if (isWanted()) {
-                writeSlice();
-            } else {
-                submit(ownWriter::writeSlice, this::onSliceWritten); // That empties the writer.
-            }
-        }
-
         private void onSliceWritten() {
-            if (isWanted()) {
+ if (image.isDone()) { onSaved(); } else if (isWanted()) {
                 writeSlice();
             } else {
                 image.close();

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one checkpoint after another, slice by slice. Only {@link #add} does not block, and no two calls may overlap. */
 public final class CheckpointWriter {
-    /** The ledger's thread takes half a millisecond to encode so much, and a sync of the log may wait for it. */
+    /** A sync of the log may wait for so much. */
     private static final int SLICE_BYTES = 256 << 10;
 
     private final Disk disk;

@@ -53,7 +53,26 @@ final class FieldStore {
 
         @Override
         public long note(int slot, int field, int note) {
-            return (long) LONG.get(shelfOf(slot).page(slot), noteAt(shelfOf(slot), slot, field, note));
+            return readNote(shelfOf(slot), slot, field, note);
+        }
+
+        /** A copy of so many slots' fields that any one thread may read. In it they count from 0. */
+        View excerpt(int first, int count) {
+            BitSet own = had.get(first, first + count);
+            var shelf = new ByteShelf();
+            own.stream().forEach(row -> copy(shelfOf(first + row), first + row, shelf, row));
+            return new View() {
+                @Override
+                public boolean read(int row, FieldSet into) {
+                    into.clear();
+                    return own.get(row) && readEntry(shelf, lists, row, into);
+                }
+
+                @Override
+                public long note(int row, int field, int note) {
+                    return readNote(shelf, row, field, note);
+                }
+            };
         }
 
         void close() {
@@ -67,11 +86,9 @@ final class FieldStore {
         private void keep(int slot) {
             if (had.get(slot) && !changed.get(slot)) {
                 changed.set(slot);
-                int length = entries.length(slot);
-                kept.add(slot, length);
-                System.arraycopy(entries.page(slot), entries.offset(slot), kept.page(slot), kept.offset(slot), length);
-            }
-        }
+                copy(entries, slot, kept, slot);
+}
+}
     }
 
     /** The store as it is. */
@@ -84,7 +101,7 @@ final class FieldStore {
 
         @Override
         public long note(int slot, int field, int note) {
-            return (long) LONG.get(entries.page(slot), noteAt(entries, slot, field, note));
+            return readNote(entries, slot, field, note);
         }
     };
 
@@ -213,6 +230,15 @@ final class FieldStore {
             into.setCell(field, (long) LONG.get(page, at));
         }
         return true;
+    }
+
+    private long readNote(ByteShelf shelf, int slot, int field, int note) {
+        return (long) LONG.get(shelf.page(slot), noteAt(shelf, slot, field, note));
+    }
+
+    private static void copy(ByteShelf from, int slot, ByteShelf to, int number) {
+        to.add(number, from.length(slot));
+        System.arraycopy(from.page(slot), from.offset(slot), to.page(number), to.offset(number), from.length(slot));
     }
 
     private static int listOf(ByteShelf shelf, int slot) {

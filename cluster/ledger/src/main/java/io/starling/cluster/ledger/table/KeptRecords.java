@@ -22,6 +22,7 @@ final class KeptRecords {
     private final BitSet changed = new BitSet();
     private final List<byte[]> blocks = new ArrayList<>();
     private int blockEnd = BLOCK_BYTES;
+    private int firstSlot;
 
     KeptRecords(Pages pages, int slots) {
         this.pages = pages;
@@ -29,7 +30,7 @@ final class KeptRecords {
     }
 
     void keep(int slot) {
-        if (slot >= slots || changed.get(slot)) {
+        if (slot < firstSlot || slot >= slots || changed.get(slot)) {
             return;
         }
         ObjectRecord record = pages.recordOrBlank(slot);
@@ -41,6 +42,11 @@ final class KeptRecords {
         places.put(slot, (blocks.size() - 1) * BLOCK_BYTES + blockEnd);
         blockEnd += record.size();
         changed.set(slot);
+    }
+
+    /** Nobody will ask for the slots before this one again. */
+    void forgetBefore(int slot) {
+        firstSlot = slot;
     }
 
     long bytes() {

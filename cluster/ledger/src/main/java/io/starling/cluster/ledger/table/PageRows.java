@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.rows.FieldSet;
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
 import io.starling.api.Cursor;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * A page of an image, as a legend and one run with a row for each slot. A free slot's row is empty. Any other has the
- * columns that {@link ObjectRecord#save}, {@link Versions#save} and {@link TableFields.Image#save} give it.
+ * columns that {@link ObjectRecord#save}, {@link Versions#save} and {@link TableFields.Excerpt#save} give it.
  */
 final class PageRows {
     /** The snapshot that applied the report or removal. */
@@ -37,16 +38,17 @@ final class PageRows {
     private final RunWriter writer = new RunWriter();
     private final RunReader reader = new RunReader(Pages.PAGE_SLOTS, Pages.PAGE_SLOTS * MOST_ROW_TEXT_BYTES);
 
-    ByteString save(int page, int slots, KeptRecords records, Versions versions, TableFields.Image fields) {
+    private final FieldSet scratch = new FieldSet();
+
+    ByteString save(PageCopy page, Versions versions) {
         sheet.clear();
-        int first = page * Pages.PAGE_SLOTS;
-        sheet.add(Math.min(Pages.PAGE_SLOTS, slots - first));
+        sheet.add(page.slots());
         for (int row = 0; row < sheet.rows(); row++) {
-            ObjectRecord record = records.record(first + row);
+            ObjectRecord record = page.record(row);
             if (record.state() != ObjectRecord.FREE) {
                 record.save(sheet, row);
-                versions.save(first + row, record.epoch(), sheet, row);
-                fields.save(first + row, sheet, row);
+                versions.save(page.firstSlot() + row, record.epoch(), sheet, row);
+                page.fields().save(row, sheet, scratch);
             }
         }
         return writer.encode(sheet).whole();

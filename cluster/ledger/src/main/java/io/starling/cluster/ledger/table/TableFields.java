@@ -16,6 +16,22 @@ final class TableFields {
     final FieldStore marked = new FieldStore(MarkFields.NOTES);
     private final FieldSet scratch = new FieldSet();
 
+    /** The fields of a few slots, which count from 0. It shares nothing with the table. */
+    record Excerpt(FieldStore.View ofReports, FieldStore.View ofMarks) {
+        /** Fills a row of {@link PageRows}. The marks' fields are its payload, as a {@link StoredObject}. */
+        void save(int row, Sheet sheet, FieldSet scratch) {
+            if (ofReports.read(row, scratch)) {
+                scratch.write(sheet, row);
+            }
+            if (ofMarks.read(row, scratch)) {
+                var stored = StoredObject.newBuilder();
+                new MarkFields(ofMarks, row).addTo(stored);
+                byte[] payload = stored.build().toByteArray();
+                sheet.setText(Columns.PAYLOAD, row, payload, 0, payload.length);
+            }
+        }
+    }
+
     /** Both stores as they were at one moment. */
     final class Image {
         private final FieldStore.Image ofReports = reported.image();
@@ -25,17 +41,8 @@ final class TableFields {
             return add(ofReports, ofMarks, stored, slot);
         }
 
-        /** Fills the slot's row of {@link PageRows}. The marks' fields are its payload, as a {@link StoredObject}. */
-        void save(int slot, Sheet sheet, int row) {
-            if (ofReports.read(slot, scratch)) {
-                scratch.write(sheet, row);
-            }
-            if (ofMarks.read(slot, scratch)) {
-                var stored = StoredObject.newBuilder();
-                new MarkFields(ofMarks, slot).addTo(stored);
-                byte[] payload = stored.build().toByteArray();
-                sheet.setText(Columns.PAYLOAD, row, payload, 0, payload.length);
-            }
+        Excerpt excerpt(int first, int count) {
+            return new Excerpt(ofReports.excerpt(first, count), ofMarks.excerpt(first, count));
         }
 
         /** The seed itself for an object without fields. */
@@ -81,7 +88,7 @@ final class TableFields {
         return add(reported.now, marked.now, stored, slot);
     }
 
-    /** Takes what {@link Image#save} wrote. Throws {@link Malformed} if it is damaged. */
+    /** Takes what {@link Excerpt#save} wrote. Throws {@link Malformed} if it is damaged. */
     void load(int slot, Sheet sheet, int row) {
         if (scratch.read(sheet, row)) {
             check(scratch);

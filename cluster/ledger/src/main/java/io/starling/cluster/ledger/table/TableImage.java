@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table as it was at one moment, for a checkpoint, a new copy or an export. It reads the table, so it belongs to that
- * one's thread, and costs memory for each change until it is closed.
+ * one's thread, and costs memory for each change until it is closed. Only the pages read it, though: see {@link ImageWindow}.
  */
 public final class TableImage implements AutoCloseable {
 
@@ -183,16 +183,37 @@ public final class TableImage implements AutoCloseable {
                 part.getLabelsBuilder().addSets(labels.get(set).encoded());
             }
         } else if (page < pageParts) {
-            pageRows = pageRows == null ? new PageRows() : pageRows;
-            part.getPageBuilder().setRows(pageRows.save(page, slots(), records, versions, fields));
-            versions.ties.save(page, part.getPageBuilder());
-            versions.trails.save(page, part.getPageBuilder());
+            return part(copyPage(page, new PageCopy()));
         } else if (page < pageParts + keys.size()) {
             part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
         } else {
             part.setForgotten(forgotten.get(page - pageParts - keys.size()));
         }
         return part.build();
+    }
+
+    int pageCount() {
+        return pageParts;
+    }
+
+    boolean isPage(int part) {
+        return part > labelParts && part <= labelParts + pageParts;
+    }
+
+    PageCopy copyPage(int page, PageCopy into) {
+        return into.take(page, slots(), records, fields);
+    }
+
+    void forgetPagesBefore(int page) {
+        records.forgetBefore(page * Pages.PAGE_SLOTS);
+    }
+
+    ImagePart part(PageCopy copy) {
+        pageRows = pageRows == null ? new PageRows() : pageRows;
+        ImagePage.Builder page = ImagePage.newBuilder().setRows(pageRows.save(copy, versions));
+        versions.ties.save(copy.page(), page);
+        versions.trails.save(copy.page(), page);
+        return ImagePart.newBuilder().setPage(page).build();
     }
 
     /** All parts of a table that does not change while they are in use. */
