@@ -2,11 +2,11 @@ package io.starling.server.runtime;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Member;
-import com.google.protobuf.WireFormat;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.rows.Handles;
 import io.starling.cluster.rows.SecretHash;
@@ -27,7 +27,9 @@ final class DrillFleet {
     /** A prime, so that each pass meets every slot. */
     private static final long JUMP = 1_000_003;
 
-    private static final byte[] TAGS = {Member.TAGS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED, 4, 'f', 'r', 'e', 'e'};
+    private static final byte[] TAGS = {
+        Member.TAGS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED, 4, 'f', 'r', 'e', 'e'
+    };
 
     final int shards;
     final int slots;

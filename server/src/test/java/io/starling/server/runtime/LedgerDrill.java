@@ -57,7 +57,8 @@ final class LedgerDrill implements AutoCloseable {
     private static final String STAND_IN = "stand-in";
 
     /** Of the node's shards, the first few feed the hosts. Each object reports every 2 s. */
-    record Shape(int rowsPerSecond, int shards, int fed, int gateways, int hosts, int boxes, int roundMillis, int cores) {}
+    record Shape(
+            int rowsPerSecond, int shards, int fed, int gateways, int hosts, int boxes, int roundMillis, int cores) {}
 
     private final Shape shape;
     private final DrillFleet fleet;
@@ -173,11 +174,13 @@ final class LedgerDrill implements AutoCloseable {
         });
         synchronized (fedMicros) {
             long[] sorted = fedMicros.longStream().sorted().toArray();
-            return line + "; cores %.2f".formatted(all[0])
+            return line
+                    + "; cores %.2f".formatted(all[0])
                     + (sorted.length == 0
                             ? ""
                             : "; from cut to hosts %.1f and %.1f ms at p50 and p99"
-                                    .formatted(sorted[sorted.length / 2] / 1e3, sorted[sorted.length * 99 / 100] / 1e3));
+                                    .formatted(
+                                            sorted[sorted.length / 2] / 1e3, sorted[sorted.length * 99 / 100] / 1e3));
         }
     }
 
@@ -186,7 +189,8 @@ final class LedgerDrill implements AutoCloseable {
         Map<String, Long> byKind = new TreeMap<>();
         for (Thread thread : Thread.getAllStackTraces().keySet()) {
             String kind = thread.getName().replaceAll("[-.].*", "");
-            if (List.of("rounds", "ledger", "log", "checkpoints", "ForkJoinPool").contains(kind)) {
+            if (List.of("rounds", "ledger", "log", "checkpoints", "ForkJoinPool")
+                    .contains(kind)) {
                 byKind.merge(kind, ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()), Long::sum);
             }
         }

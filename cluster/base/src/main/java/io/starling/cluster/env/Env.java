@@ -90,6 +90,11 @@ public interface Env {
         return 1;
     }
 
+    /** How many threads should share work that would take one about so long. */
+    default int threadsFor(long workNanos) {
+        return cores() == 1 ? 1 : Helpers.threadsFor(workNanos, busy(), cores());
+    }
+
     /**
      * Runs the jobs numbered from 0, on up to so many threads at once, and returns when all are done. The actor's own
      * thread is number 0. Jobs must not use this {@code Env}, nor anything that another job changes.

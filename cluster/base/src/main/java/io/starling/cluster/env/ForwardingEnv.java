@@ -102,6 +102,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public int threadsFor(long workNanos) {
+        return env.threadsFor(workNanos);
+    }
+
+    @Override
     public void inParallel(int jobs, int threads, Job job) {
         env.inParallel(jobs, threads, job);
     }

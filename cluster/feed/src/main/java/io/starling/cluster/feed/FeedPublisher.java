@@ -12,6 +12,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedOffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +28,13 @@ public final class FeedPublisher implements ShardWatcher {
     /** But a host that lacks changes waits no longer. In a failover the first steps are slow, since their code is cold. */
     private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(8);
 
-    /** A few milliseconds of catching up. A round that waited for much more would put other hosts behind in turn. */
+    /** A few milliseconds of catching up on one core. A round that waited for much more would put other hosts behind in turn. */
     private static final int MISSED_CHANGES_PER_STEP = 40_000;
+
+    /** Or the changes of so many rounds, so that it gains on any load. */
+    private static final int MISSED_ROUNDS_PER_STEP = 4;
+
+    private static final int NANOS_PER_MISSED_CHANGE = 100;
 
     /** To catch up on so many is cheaper for a host than to load its regions anew, and to start all their queries again. */
     private static final long AMPLE_CHANGES_PER_SLOT = 4;
@@ -42,8 +48,7 @@ public final class FeedPublisher implements ShardWatcher {
     private final Loader loader = new Loader(feeds);
     private final SnapshotSet newSnapshots = new SnapshotSet();
 
-    /** By thread. */
-    private final Router[] routers;
+    private final Routers routers;
 
     /** Those of one host. */
     private final Buffer changes = new Buffer();
@@ -59,8 +64,7 @@ public final class FeedPublisher implements ShardWatcher {
         room = env.room();
         stepping = new Timer(env, this::step);
         subscriptions = new Subscriptions(env);
-        routers = new Router[env.cores()];
-        Arrays.setAll(routers, thread -> new Router(room.limitBytes()));
+        routers = new Routers(env);
         restedNanos = env.nanos();
     }
 
@@ -116,10 +120,10 @@ public final class FeedPublisher implements ShardWatcher {
             synchronized (newSnapshots) {
                 newSnapshots.add(snapshot);
             }
-            if (routers[feed.thread].isFull()) {
+            if (routers.areFull()) {
                 subscriptions.of(shard).forEach(subscriber -> subscriber.leaveBehind(shard));
             } else {
-                routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes(), false);
+                routers.of(feed.thread).route(feed, subscriptions.of(shard), subscriptions.routes(), false);
             }
         }
         feed.history.trim(room.isShort() ? 0 : AMPLE_CHANGES + AMPLE_CHANGES_PER_SLOT * feed.contents.slots());
@@ -158,25 +162,16 @@ public final class FeedPublisher implements ShardWatcher {
 
     private void sendAll() {
         List<Subscription> listed = subscriptions.listed();
-        for (int thread = 1; thread < routers.length; thread++) {
-            routers[0].absorb(routers[thread]);
-        }
-        for (Router router : routers) {
-            router.sort();
-        }
+        routers.encode();
         for (int i = 0; i < listed.size(); i++) {
             Subscription session = listed.get(i);
             changes.size = 0;
-            for (Router router : routers) {
-                router.write(session, changes);
-            }
+            routers.write(session, changes);
             session.outbox.reviewLink();
             session.send(listed.size(), newSnapshots.list(), changes);
             session.sendContents();
         }
-        for (Router router : routers) {
-            router.clear();
-        }
+        routers.clear();
         changes.clear();
         newSnapshots.clear();
         subscriptions.endIdle();
@@ -198,9 +193,7 @@ public final class FeedPublisher implements ShardWatcher {
             sendAll(); // What has been gathered goes by the targets' old numbers.
             subscriptions.relist();
             loader.onTargets(subscriptions.targets());
-            for (Router router : routers) {
-                router.onTargets(subscriptions.targets());
-            }
+            routers.onTargets(subscriptions.targets());
         }
         catchUp(subscriptions.behind());
         boolean rested = beganNanos - restedNanos >= 0;
@@ -223,22 +216,57 @@ public final class FeedPublisher implements ShardWatcher {
         Routes own = sessions.size() == subscriptions.listed().size()
                 ? subscriptions.routes()
                 : Subscriptions.routesOf(sessions);
+
         // The twins of a single late host answer for it, so it must not crowd out other feeds, or fill a link.
         boolean paced =
                 subscriptions.listed().stream().filter(Subscription::isLate).count() == 1
                         && (subscriptions.listed().size() > 1
                                 || env.silenceOnFullLink(sessions.get(0).host.node()) != Long.MAX_VALUE);
+        long mostChanges = Math.max(MISSED_CHANGES_PER_STEP, MISSED_ROUNDS_PER_STEP * changesOfARound());
+        List<ShardFeed> chosen = new ArrayList<>();
         boolean rests = false;
-        long read = 0;
-        for (int turn = 0;
-                turn < Shards.COUNT && !rests && read < MISSED_CHANGES_PER_STEP && !routers[0].isFull();
-                turn++) {
+        long missed = 0;
+        for (int turn = 0; turn < Shards.COUNT && !rests && missed < mostChanges; turn++) {
             int shard = nextShard;
             nextShard = (shard + 1) % Shards.COUNT;
             ShardFeed feed = feeds[shard];
-            rests = paced && feed != null && sessions.get(0).restAfter(feed);
-            read += feed == null ? 0 : routers[0].route(feed, sessions, own, true);
-            sessions.forEach(session -> session.onCaughtUp(shard));
+            if (feed == null) {
+                sessions.forEach(session -> session.onCaughtUp(shard));
+            } else {
+                chosen.add(feed);
+                rests = paced && sessions.get(0).restAfter(feed);
+                missed += sessions.stream()
+                        .mapToLong(session -> session.missed(feed))
+                        .max()
+                        .orElseThrow();
+            }
+        }
+        routeMissed(chosen, env.threadsFor(NANOS_PER_MISSED_CHANGE * missed), sessions, own);
+    }
+
+    private long changesOfARound() {
+        return Arrays.stream(feeds)
+                .filter(feed -> feed != null && isFeeding(feed.shard))
+                .mapToLong(feed -> Objects.requireNonNull(feed).history.newest())
+                .sum();
+    }
+
+    /** The next step begins with the first shard for which there was no room. */
+    private void routeMissed(List<ShardFeed> chosen, int threads, List<Subscription> sessions, Routes routes) {
+        boolean[] routed = new boolean[chosen.size()];
+        env.inParallel(chosen.size(), Math.min(threads, chosen.size()), (job, thread) -> {
+            routed[job] = !routers.areFull();
+            if (routed[job]) {
+                routers.of(thread).route(chosen.get(job), sessions, routes, true);
+            }
+        });
+        for (int job = chosen.size() - 1; job >= 0; job--) {
+            int shard = chosen.get(job).shard;
+            if (routed[job]) {
+                sessions.forEach(session -> session.onCaughtUp(shard));
+            } else {
+                nextShard = shard;
+            }
         }
     }
 

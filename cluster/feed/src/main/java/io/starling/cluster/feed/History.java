@@ -112,6 +112,11 @@ final class History {
         return reached;
     }
 
+    /** How many changes applied at the reached snapshot. */
+    long newest() {
+        return reachedEnd - previousEnd;
+    }
+
     /** The number that the next change will get. */
     long end() {
         return end;

@@ -46,10 +46,12 @@ final class Router {
     private final LongArrayList snapshots = new LongArrayList();
 
     private RowSorter sorter = new RowSorter();
+    private int roundRows;
     private int mostRows;
     private int sparseRounds;
     private List<Target> targets = List.of();
-    private long longLabelsBytes;
+    /** Other threads read it. */
+    private volatile long longLabelsBytes;
 
     // While one shard's changes are routed. By target, the first change that it needs.
     private long[] firstChanges = {};
@@ -66,19 +68,25 @@ final class Router {
     void onTargets(List<Target> numbered) {
         targets = numbered;
         firstChanges = new long[numbered.size()];
+        writtenAhead.clear();
     }
 
-    /** Whether it should route no other shard until its rows have been sent. */
-    boolean isFull() {
-        return longLabelsBytes >= enoughLongLabelsBytes;
+    /** Those that have been gathered, and not yet written. */
+    int rows() {
+        return sorter.rows();
+    }
+
+    /** The part of the room for long labels that its rows take. From 1 on, no other shard should be routed until they have been sent. */
+    double fullness() {
+        return (double) longLabelsBytes / (double) enoughLongLabelsBytes;
     }
 
     /**
-     * Brings subscribers up to the reached snapshot in one pass, and returns how many changes that read.
+     * Brings subscribers up to the reached snapshot in one pass.
      *
      * @param catchingUp whether those are among them that lack earlier snapshots' changes too
      */
-    long route(ShardFeed feed, List<Subscription> subscribers, Routes routes, boolean catchingUp) {
+    void route(ShardFeed feed, List<Subscription> subscribers, Routes routes, boolean catchingUp) {
         if (sorter.rows() > MOST_GATHERED_ROWS) {
             writeAhead();
         }
@@ -97,19 +105,17 @@ final class Router {
                         first);
             }
         }
-        long read = history.end() - from;
-        if (read > 0) {
+        if (from < history.end()) {
             begin(history.reached());
         }
         if (history.isEarlier(from)) {
             routeMerged(feed, from, routes);
-            return read;
+            return;
         }
         for (; from < history.end(); from += changes.size()) {
             history.read(from, changes);
             route(feed, from, routes);
         }
-        return read;
     }
 
     /**
@@ -128,7 +134,7 @@ final class Router {
             }
         }
         sorter.addAll(other.sorter, pieces);
-        other.snapshots.clear();
+        other.forgetRows();
     }
 
     /** Comes after routing, and before the subscribers' rows are written. */
@@ -139,20 +145,30 @@ final class Router {
     }
 
     void write(Subscription subscriber, Buffer message) {
-        Buffer ahead = writtenAhead.isEmpty() ? null : writtenAhead.remove(subscriber);
+        Buffer ahead = writtenAhead.isEmpty() ? null : writtenAhead.get(subscriber);
         if (ahead != null) {
             message.add(ahead.bytes, 0, ahead.size);
+            ahead.clear();
         }
         writeGathered(subscriber, message);
     }
 
-    private void writeAhead() {
+    /** Takes the place of {@link #sort}, and leaves {@link #write} only a copy to make. */
+    void writeAhead() {
+        if (snapshots.isEmpty()) {
+            return;
+        }
         sorter.sort();
-        targets.stream()
-                .map(target -> target.subscription)
-                .distinct()
-                .forEach(each -> writeGathered(each, writtenAhead.computeIfAbsent(each, unused -> new Buffer())));
-        mostRows = Math.max(mostRows, sorter.rows());
+        for (int target = 0; target < targets.size(); ) {
+            Subscription subscriber = targets.get(target).subscription;
+            writeGathered(subscriber, writtenAhead.computeIfAbsent(subscriber, unused -> new Buffer()));
+            target += subscriber.regions.length;
+        }
+        forgetRows();
+    }
+
+    private void forgetRows() {
+        roundRows = Math.max(roundRows, sorter.rows());
         sorter.clear();
         snapshots.clear();
     }
@@ -175,15 +191,14 @@ final class Router {
 
     /** Starts anew, and gives up the memory of a burst that is long past. */
     void clear() {
-        mostRows = Math.max(mostRows, sorter.rows());
-        sparseRounds = sorter.rows() < mostRows / 8 ? sparseRounds + 1 : 0;
+        forgetRows();
+        mostRows = Math.max(mostRows, roundRows);
+        sparseRounds = roundRows < mostRows / 8 ? sparseRounds + 1 : 0;
         if (sparseRounds == Buffer.SPARSE_ROUNDS) {
             sorter = new RowSorter();
             mostRows = 0;
-        } else {
-            sorter.clear();
         }
-        snapshots.clear();
+        roundRows = 0;
         longLabelsBytes = 0;
     }
 
@@ -290,6 +305,7 @@ final class Router {
         }
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
     private void putNamed(int target, int row) {
         int bytes = sorter.putNamed(firstPiece + target, row);
         if (bytes >= RowSorter.LONG_LABELS_BYTES) {

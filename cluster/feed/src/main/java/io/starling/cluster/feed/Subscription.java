@@ -147,12 +147,9 @@ final class Subscription {
      */
     boolean restAfter(ShardFeed feed) {
         History history = feed.history;
-        long from = through[feed.shard];
-        long missedMicros = history.microsOfChangesAfter(from);
+        long missedMicros = history.microsOfChangesAfter(through[feed.shard]);
         boolean stale = MICROSECONDS.toNanos(missedMicros) > Outbox.LONGEST_QUEUE_NANOS;
-        long missed = stale && Masks.has(shards, feed.shard) && !empty[feed.shard] && from >= history.start()
-                ? history.end() - history.firstAfter(from)
-                : 0;
+        long missed = stale ? missed(feed) : 0;
         if (missed > 0) {
             double worthMicros = (double) missedMicros * Math.min(1, (double) feed.contents.slots() / (double) missed);
             restedNanos = env.nanos()
@@ -161,6 +158,14 @@ final class Subscription {
                             / (Long.bitCount(behind & shards) + CATCHING_UP_SHARE * Long.bitCount(shards)));
         }
         return missed > 0;
+    }
+
+    /** How many changes it takes to catch up in this shard. */
+    long missed(ShardFeed feed) {
+        long from = through[feed.shard];
+        return Masks.has(shards, feed.shard) && !empty[feed.shard] && from >= feed.history.start()
+                ? feed.history.end() - feed.history.firstAfter(from)
+                : 0;
     }
 
     void onCaughtUp(int shard) {

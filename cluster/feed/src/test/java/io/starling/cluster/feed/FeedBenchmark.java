@@ -207,6 +207,11 @@ final class FeedBenchmark implements RegionSink {
             }
 
             @Override
+            public int threadsFor(long workNanos) {
+                return threads;
+            }
+
+            @Override
             public void send(Address to, Envelope message, Traffic traffic) {
                 if (to.equals(ledger)) {
                     publisher.onMessage(self, message.getFeed());

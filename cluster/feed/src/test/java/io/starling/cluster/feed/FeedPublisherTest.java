@@ -61,11 +61,23 @@ class FeedPublisherTest {
 
     @Test
     void aFewRowsMakeTheSamePiecesOnAnyNumberOfThreads() {
-        assertThat(piecesRoutedOn(4)).hasSize(2 * 6).isEqualTo(piecesRoutedOn(1));
+        assertThat(piecesRoutedOn(4, 200)).hasSize(2 * 6).isEqualTo(piecesRoutedOn(1, 200));
+    }
+
+    @Test
+    void manyRowsAreEncodedOnSeveralThreadsAndEachArrivesOnce() {
+        List<List<String>> pieces = piecesRoutedOn(4, 2000);
+
+        assertThat(pieces).hasSizeGreaterThan(2 * 6);
+        assertThat(pieces.stream().flatMap(List::stream).sorted())
+                .isEqualTo(piecesRoutedOn(1, 2000).stream()
+                        .flatMap(List::stream)
+                        .sorted()
+                        .toList());
     }
 
     /** Those of two regions and six snapshots, which are sent two at a time. */
-    private static List<List<String>> piecesRoutedOn(int threads) {
+    private static List<List<String>> piecesRoutedOn(int threads, int changes) {
         var world = new World(1);
         List<List<String>> pieces = new ArrayList<>();
         world.node("ledger").boot().spawn(Address.LEDGER, env -> (from, message) -> {});
@@ -73,6 +85,11 @@ class FeedPublisherTest {
             @Override
             public int cores() {
                 return threads;
+            }
+
+            @Override
+            public int threadsFor(long workNanos) {
+                return changes > 1000 ? threads : 1;
             }
 
             @Override
@@ -100,7 +117,7 @@ class FeedPublisherTest {
             for (int shard = 0; shard < Shards.COUNT; shard++) {
                 publisher.onThread(shard, (shard + snapshot) % threads);
             }
-            shards.cut(snapshot, 200, snapshot % 2 == 1);
+            shards.cut(snapshot, changes, snapshot % 2 == 1);
         }
         return pieces;
     }

@@ -1,12 +1,12 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.ledger.table.ImageWindow;
 import com.google.common.collect.Streams;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.StoredFiles;
+import io.starling.cluster.ledger.table.ImageWindow;
 import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.storage.Expected;
@@ -33,8 +33,6 @@ final class Checkpoints {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
     private static final int LEAST_SLICE_BYTES = 16 << 10;
-
-    
 
     private final Env env;
     private final Env.Lane lane;
@@ -306,7 +304,9 @@ final class Checkpoints {
         }
 
         private void onSliceWritten() {
- if (image.isDone()) { onSaved(); } else if (isWanted()) {
+            if (image.isDone()) {
+                onSaved();
+            } else if (isWanted()) {
                 writeSlice();
             } else {
                 image.close();

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Shards are independent, so a large slice is spread over the node's cores.
  */
 final class Stepper {
-    /** A few milliseconds of one core, and enough to be worth waking one for. */
+    /** Work is counted in bytes of usual reports. */
+    private static final int NANOS_PER_BYTE = 3;
+    /** A millisecond or two of one core. */
     private static final int SLICE_BYTES = 512 << 10;
 
     /** Where nobody waits for the copies, the next round's batches should not wait long behind them. */
@@ -141,14 +143,11 @@ final class Stepper {
                 bytes += plan(copy, jobs);
                 awaited |= watcher.isFeeding(copy.shard);
             }
-            boolean restIsForOneCore = bytes * queue.size() < 2L * SLICE_BYTES * jobs.size();
-            if (!awaited && bytes >= BRIEF_SLICE_BYTES && bytes < SLICE_BYTES && restIsForOneCore) {
+            if (!awaited && bytes >= BRIEF_SLICE_BYTES && threadsFor(bytes + bytes * queue.size() / jobs.size()) == 1) {
                 break;
             }
         }
-        int threads = sliceTests.get() >= SLICE_TESTS
-                ? env.cores()
-                : (int) Math.max(1, Math.min(env.cores(), bytes / SLICE_BYTES));
+        int threads = Math.min(jobs.size(), sliceTests.get() >= SLICE_TESTS ? env.cores() : threadsFor(bytes));
         while (workers.size() < threads) {
             workers.add(new Worker(workers.size()));
         }
@@ -165,6 +164,10 @@ final class Stepper {
                 queue.addFirst(job.copy);
             }
         }
+    }
+
+    private int threadsFor(long bytes) {
+        return env.threadsFor(NANOS_PER_BYTE * bytes);
     }
 
     /** Adds the job that takes the copy as far as it can go in a slice, if that is anywhere. Returns its bytes. */

@@ -87,8 +87,8 @@ final class FieldStore {
             if (had.get(slot) && !changed.get(slot)) {
                 changed.set(slot);
                 copy(entries, slot, kept, slot);
-}
-}
+            }
+        }
     }
 
     /** The store as it is. */

@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.api.rows.FieldSet;
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
 import io.starling.api.Cursor;
 import io.starling.api.rows.Columns;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Legend;
 import io.starling.api.rows.RunReader;
 import io.starling.api.rows.RunWriter;
