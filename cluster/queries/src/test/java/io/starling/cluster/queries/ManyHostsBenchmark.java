@@ -45,8 +45,8 @@ import java.util.stream.Stream;
 
 /**
  * Times the query thread of a gateway with an eighth of the full load's queries, among real hosts and relays. Each host has one
- * box of a square grid, and the relays' bundles arrive over half a round. Run by hand, with the boxes along a side and the
- * milliseconds of a round.
+ * box of a square grid, and the relays' bundles arrive over half a round. Run by hand, with the boxes along a side, the
+ * milliseconds of a round, and k. Above 5, each rider also excludes an id of its own.
  */
 final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private static final int OBJECTS = 1 << 19;
@@ -64,6 +64,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private final int[] riders = random.ints(2L * QUERIES, 0, SIDE_E7).toArray();
     private final Set<String> loading = new HashSet<>();
     private final int roundMillis;
+ private final int k;
     private final FeedPublisher publisher;
     private final Env leader;
     private final List<QueryPort.Stream> streams;
@@ -72,7 +73,8 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private long usedNanos;
     private long sentBytes;
 
-    private ManyHostsBenchmark(int across, int roundMillis) {
+    private ManyHostsBenchmark(int across, int roundMillis, int k) {
+ this.k = k;
         this.roundMillis = roundMillis;
         SimNode ledger = world.node("ledger").boot();
         publisher = Relayed.spawn(ledger, Address.LEDGER, env -> new FeedActor(new FeedPublisher(env)))
@@ -119,7 +121,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     }
 
     public static void main(String[] args) {
-        new ManyHostsBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1])).run();
+        new ManyHostsBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1]), args.length > 2 ? Integer.parseInt(args[2]) : 5).run();
     }
 
     private void run() {
@@ -154,15 +156,18 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private void move(int query) {
         step(riders, query);
         WatchRequest.Builder request = WatchRequest.newBuilder().setEager(true).setPacked(true);
-        request.addOpsBuilder()
+        var search = request.addOpsBuilder()
                 .getWatchBuilder()
                 .setName("q" + query)
                 .setMoves(true)
-                .getQueryBuilder()
-                .getNearestBuilder()
+                .getQueryBuilder();
+        if (k > 5) {
+            search.addExclude("rider-" + query);
+        }
+        search.getNearestBuilder()
                 .setLon(Degrees.fromE7(riders[2 * query]))
                 .setLat(Degrees.fromE7(riders[2 * query + 1]))
-                .setK(5);
+                .setK(k);
         streams.get(query % STREAMS).submit(request.build());
     }
 

@@ -23,6 +23,7 @@ final class Backlogs {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int HEADER_BYTES = 12;
+    private static final int LINE_BYTES = 64;
     private static final int USUAL_LOG_BYTES = 1 << 20;
 
     private static final int SMALL_BYTES = 4096;
@@ -91,6 +92,15 @@ final class Backlogs {
         System.arraycopy(entry.bytes(), entry.position(), log, end + HEADER_BYTES, entry.size());
         link(plan.backlog, end, length);
         end += length;
+    }
+
+    /** Reads the first lines of its first entry and of its last, and returns their sum. */
+    long fetch(Plan plan) {
+        if (plan.backlog == NONE) {
+            return 0;
+        }
+        int first = (int) rows[plan.backlog + FIRST];
+        return (long) log[first] + log[Math.min(first + LINE_BYTES, end - 1)] + log[(int) rows[plan.backlog + LAST]];
     }
 
     /** The position of its first entry, or {@link #NONE}. */

@@ -21,6 +21,10 @@ final class Departures {
         return end == 0;
     }
 
+    long fetch() {
+        return end;
+    }
+
     int bytes() {
         return members.length;
     }

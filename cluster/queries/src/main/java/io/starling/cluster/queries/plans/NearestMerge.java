@@ -15,7 +15,7 @@ import java.util.Arrays;
  */
 final class NearestMerge {
     private static final int USUAL_SLOTS = 12;
-    private static final int FETCHED_WORDS = 48;
+    private static final int FETCHED_WORDS = 96;
 
     /** A row's columns: the distance's bits, which order as it does; the part and the key; and how it is stored. */
     private static final int METERS = 0;
@@ -87,7 +87,7 @@ final class NearestMerge {
 
     /** Reads a word of each line that a change will need, and returns their sum. */
     long fetch() {
-        long sum = 0;
+        long sum = encoded.length + departures.fetch();
         for (int word = 0; word < Math.min(FETCHED_WORDS, size * COLUMNS); word += Long.BYTES) {
             sum += rows[word];
         }

@@ -306,6 +306,10 @@ final class PartTable {
             read += plan == null ? 0 : plan.number + plan.floor + plan.chargedBytes + (plan.merge == null ? 0 : 1);
             read += routes[batch[i]] == null ? 1 : 0;
         }
+        for (int i = 0; i < closed; i++) {
+            Plan plan = plans[batch[i]];
+            read += plan == null ? 0 : plan.search.k;
+        }
         fetched += read;
         return count;
     }

@@ -211,7 +211,7 @@ final class Publisher {
         }
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
-            read += merge == null ? 0 : merge.fetch();
+            read += (merge == null ? 0 : merge.fetch()) + backlogs.fetch(plans.get(i)) + plans.get(i).search.k;
         }
         table.fetched += read;
     }
