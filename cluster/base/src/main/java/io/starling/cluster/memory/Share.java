@@ -7,33 +7,33 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * actor that has taken more must give it up when another needs it. Only that actor's thread may use it.
  */
 public final class Share {
-    private final AtomicLongArray usedBytes;
+    private final AtomicLongArray used;
     private final int actor;
-    private final long wholeBytes;
-    private long mostBytes;
+    private final long whole;
+    private long most;
 
-    /** @param usedBytes what each actor keeps, the same array for all */
-    public Share(AtomicLongArray usedBytes, int actor, long wholeBytes) {
-        this.usedBytes = usedBytes;
+    /** @param used what each actor keeps, the same array for all */
+    public Share(AtomicLongArray used, int actor, long whole) {
+        this.used = used;
         this.actor = actor;
-        this.wholeBytes = wholeBytes;
-        mostBytes = wholeBytes;
+        this.whole = whole;
+        most = whole;
     }
 
     /** As of the last {@link #settle}. */
-    public long mostBytes() {
-        return mostBytes;
+    public long most() {
+        return most;
     }
 
     /** Tells the others what this actor keeps, and learns what they do. It is meant for once a turn. */
-    public void settle(long ownBytes) {
-        if (usedBytes.get(actor) != ownBytes) {
-            usedBytes.set(actor, ownBytes);
+    public void settle(long own) {
+        if (used.get(actor) != own) {
+            used.set(actor, own);
         }
-        long leftBytes = wholeBytes;
-        for (int other = 0; other < usedBytes.length(); other++) {
-            leftBytes -= other == actor ? 0 : usedBytes.get(other);
+        long left = whole;
+        for (int other = 0; other < used.length(); other++) {
+            left -= other == actor ? 0 : used.get(other);
         }
-        mostBytes = Math.max(leftBytes, wholeBytes / usedBytes.length());
+        most = Math.max(left, whole / used.length());
     }
 }

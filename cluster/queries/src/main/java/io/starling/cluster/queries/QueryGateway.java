@@ -96,7 +96,7 @@ final class QueryGateway implements Actor {
         warnings = new OverdueWarnings(env, timeline);
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);
-        hosts = new Hosts(env, timeline);
+        hosts = new Hosts(env, timeline, commons);
         follows =
                 new Follows(env, timeline, commons.heapBytes, limit -> commons.share(Commons.Buffer.SIGHTINGS, limit));
         plans = new Plans(env, hosts, follows, timeline, commons);

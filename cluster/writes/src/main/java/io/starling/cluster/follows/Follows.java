@@ -224,7 +224,7 @@ public final class Follows {
     }
 
     private long mostUnpublishedBytes() {
-        return Math.max(LEAST_UNPUBLISHED_BYTES, share.mostBytes());
+        return Math.max(LEAST_UNPUBLISHED_BYTES, share.most());
     }
 
     private long unpublishedBytes() {

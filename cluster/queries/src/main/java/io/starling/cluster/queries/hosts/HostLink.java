@@ -1,5 +1,7 @@
 package io.starling.cluster.queries.hosts;
 
+import io.starling.cluster.memory.Share;
+import io.starling.cluster.queries.limits.Commons;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
@@ -36,7 +38,7 @@ public final class HostLink {
     /** A host keeps its frames until they are confirmed. */
     private static final long UNCONFIRMED_BYTES = 256 << 10;
 
-    /** Parts that need not start go to a host only while it owes fewer first entries, so it sets their pace itself. */
+    /** Parts that need not start go to a host only while it owes the gateway fewer first entries, so it sets their pace itself. */
     private static final int MOST_STARTING = 2000;
 
     /** Other gateways draw on a host's spare time too. */
@@ -69,6 +71,7 @@ public final class HostLink {
 
     private final Env env;
     private final Timeline timeline;
+    private final Share starts;
     private final List<EntryBatch> batches = new ArrayList<>();
     private Session session;
     private SessionBuffer installs = new SessionBuffer();
@@ -85,7 +88,8 @@ public final class HostLink {
     private double promised;
     private long promisedNanos;
 
-    HostLink(Env env, Timeline timeline, Address address, long incarnation, int number) {
+    HostLink(Env env, Timeline timeline, Address address, long incarnation, int number, Commons commons) {
+ starts = commons.startsAt(address.node(), MOST_STARTING);
         this.env = env;
         this.timeline = timeline;
         this.address = address;
@@ -160,7 +164,7 @@ public final class HostLink {
 
     /** Whether it would soon start another part. */
     public boolean hasRoom() {
-        return starting < MOST_STARTING && takesOrders();
+        return starting < starts.most() && takesOrders();
     }
 
     /** Whether it can be given a part that could also stay where it is. If that is not known, it is asked. */
@@ -211,6 +215,7 @@ public final class HostLink {
      * is asked to answer at once. A live one does, even while the cuts pause or its feed turns to another ledger copy.
      */
     void sendIfDue(long nowNanos) {
+        starts.settle(starting);
         boolean expected = hasParts() || nowNanos - interestNanos < INTEREST_NANOS;
         delay.expect(expected, nowNanos);
         long graceNanos = timeline.graceNanos();

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.hosts;
 
+import io.starling.cluster.queries.limits.Commons;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.bounds.Boxes;
@@ -53,6 +54,7 @@ public final class Hosts {
 
     private final Env env;
     private final Timeline timeline;
+    private final Commons commons;
     private final Failover failover;
     private final DoubleConsumer sessionResets;
     private Long2ObjectLinkedOpenHashMap<Route> routes = new Long2ObjectLinkedOpenHashMap<>();
@@ -63,7 +65,8 @@ public final class Hosts {
     private boolean cutsPaused;
     private int linksMade;
 
-    public Hosts(Env env, Timeline timeline) {
+    public Hosts(Env env, Timeline timeline, Commons commons) {
+ this.commons = commons;
         this.env = env;
         this.timeline = timeline;
         failover = new Failover(env, timeline);
@@ -302,7 +305,7 @@ public final class Hosts {
         long incarnation = region.getOwner().getIncarnation();
         HostLink link = links.getOrDefault(address, linksBefore.get(address));
         if (link == null || link.incarnation != incarnation) {
-            link = new HostLink(env, timeline, address, incarnation, ++linksMade);
+            link = new HostLink(env, timeline, address, incarnation, ++linksMade, commons);
         }
         return new Route(region.getId(), Boxes.of(region.getBounds()), link, timeline.newest());
     }

@@ -40,6 +40,7 @@ public final class Commons {
         final Map<Room, SharedRoom.Family> rooms = new ConcurrentHashMap<>();
         final Map<Count, AtomicLong> counts = new ConcurrentHashMap<>();
         final Map<Buffer, AtomicLongArray> buffers = new ConcurrentHashMap<>();
+        final Map<String, AtomicLongArray> startsByHost = new ConcurrentHashMap<>();
     }
 
     /** Which of the gateway's actors this is, from 0. */
@@ -79,5 +80,10 @@ public final class Commons {
     public Share share(Buffer use, long limitBytes) {
         return new Share(
                 accounts.buffers.computeIfAbsent(use, first -> new AtomicLongArray(actors)), actor, limitBytes);
+    }
+
+    /** Of the parts that a host has yet to start for the gateway. */
+    public Share startsAt(String host, int limit) {
+        return new Share(accounts.startsByHost.computeIfAbsent(host, first -> new AtomicLongArray(actors)), actor, limit);
     }
 }

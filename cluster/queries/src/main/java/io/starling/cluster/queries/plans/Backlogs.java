@@ -148,7 +148,7 @@ final class Backlogs {
     }
 
     private long mostBytes() {
-        return Math.max(LEAST_BYTES, share.mostBytes());
+        return Math.max(LEAST_BYTES, share.most());
     }
 
     private int newRow() {

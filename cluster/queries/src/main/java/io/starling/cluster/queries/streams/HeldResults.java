@@ -101,11 +101,11 @@ final class HeldResults {
 
     /** Whether all streams together hold their limit, and this one at least its share of that. */
     boolean isFull() {
-        return holdsShareOf(spares.share.mostBytes());
+        return holdsShareOf(spares.share.most());
     }
 
     boolean isHalfFull() {
-        return holdsShareOf(spares.share.mostBytes() / 2);
+        return holdsShareOf(spares.share.most() / 2);
     }
 
     void clear() {

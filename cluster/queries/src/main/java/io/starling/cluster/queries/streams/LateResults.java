@@ -73,7 +73,7 @@ final class LateResults implements HeldResults.Sink {
     }
 
     boolean isFull() {
-        return shared.bytes > shared.share.mostBytes();
+        return shared.bytes > shared.share.most();
     }
 
     @Override

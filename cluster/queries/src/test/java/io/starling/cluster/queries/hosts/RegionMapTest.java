@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.hosts;
 
+import io.starling.cluster.queries.limits.Commons;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Circle;
@@ -74,7 +75,7 @@ final class RegionMapTest {
         node.spawn(Address.QUERIES, env -> (from, message) -> {});
         Env env = node.env(Address.QUERIES);
         HostLink link =
-                new HostLink(env, new Timeline(env, new Accounts()), new Address("host", Address.FIRST_HOST), 1, 1);
+                new HostLink(env, new Timeline(env, new Accounts()), new Address("host", Address.FIRST_HOST), 1, 1, Commons.among(1, 0).get(0));
         List<Route> routes = new ArrayList<>();
         boxes.forEach(box -> routes.add(new Route(routes.size(), box, link, 0)));
         return new RegionMap(routes);

@@ -29,12 +29,12 @@ final class CommonsTest {
         Share one = actors.get(0).share(Commons.Buffer.BACKLOGS, 1000);
         Share other = actors.get(1).share(Commons.Buffer.BACKLOGS, 1000);
         one.settle(1000);
-        assertThat(one.mostBytes()).isEqualTo(1000);
+        assertThat(one.most()).isEqualTo(1000);
 
         other.settle(250);
         one.settle(1000);
-        assertThat(other.mostBytes()).isEqualTo(250);
-        assertThat(one.mostBytes()).isEqualTo(750);
+        assertThat(other.most()).isEqualTo(250);
+        assertThat(one.most()).isEqualTo(750);
     }
 
     @Test
