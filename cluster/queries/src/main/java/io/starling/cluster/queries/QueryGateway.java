@@ -35,7 +35,6 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
-import io.starling.model.SpacePrefix;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -310,11 +309,7 @@ final class QueryGateway implements Actor {
         plans.describe(status);
         long snapshot = streams.describe(status);
         status.setAgeMs((int) NANOSECONDS.toMillis(Math.max(0, timeline.ageNanos(snapshot, now))));
-        reporter.report(
-                status.build(),
-                fences.readers(),
-                streams.staleQueries(),
-                (now - reportedNanos) / 1e9);
+        reporter.report(status.build(), fences.readers(), streams.staleQueries(), (now - reportedNanos) / 1e9);
         reportedNanos = now;
     }
 }

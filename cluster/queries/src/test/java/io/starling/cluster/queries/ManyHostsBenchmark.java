@@ -64,7 +64,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private final int[] riders = random.ints(2L * QUERIES, 0, SIDE_E7).toArray();
     private final Set<String> loading = new HashSet<>();
     private final int roundMillis;
- private final int k;
+    private final int k;
     private final FeedPublisher publisher;
     private final Env leader;
     private final List<QueryPort.Stream> streams;
@@ -74,7 +74,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private long sentBytes;
 
     private ManyHostsBenchmark(int across, int roundMillis, int k) {
- this.k = k;
+        this.k = k;
         this.roundMillis = roundMillis;
         SimNode ledger = world.node("ledger").boot();
         publisher = Relayed.spawn(ledger, Address.LEDGER, env -> new FeedActor(new FeedPublisher(env)))
@@ -121,7 +121,11 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     }
 
     public static void main(String[] args) {
-        new ManyHostsBenchmark(Integer.parseInt(args[0]), Integer.parseInt(args[1]), args.length > 2 ? Integer.parseInt(args[2]) : 5).run();
+        new ManyHostsBenchmark(
+                        Integer.parseInt(args[0]),
+                        Integer.parseInt(args[1]),
+                        args.length > 2 ? Integer.parseInt(args[2]) : 5)
+                .run();
     }
 
     private void run() {

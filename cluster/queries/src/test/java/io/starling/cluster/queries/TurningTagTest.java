@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.wire.Envelope;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TurningTagTest {
@@ -33,6 +35,29 @@ class TurningTagTest {
 
         assertThat(subscriber.behindMicros("rider")).isLessThan(25_000);
         assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
+    }
+
+    @Test
+    void aQueryWhoseMatchesComeAndGoSoonKeepsItsReachAndNarrowsOnceTheyStay() {
+        Rig rig = new Rig(3, 1600);
+        rig.changesPerCut = 100;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.checksOneIn = 20;
+        Query.Builder query = Callers.nearest(16 * Town.STEP_E7, 2).toBuilder();
+        query.getFilterBuilder().addAll("odd");
+        subscriber.watch("rider", query.build(), false, 0);
+        List<Boolean> narrow = new ArrayList<>();
+        for (int cycle = 0; cycle < 4; cycle++) {
+            rig.town.oddShare = 0.002;
+            rig.world.runFor(millis(4000));
+            rig.town.oddShare = 0.5;
+            rig.world.runFor(millis(1000));
+            narrow.add(rig.parts().get(3) == 0);
+        }
+        assertThat(narrow).containsExactly(true, false, false, false);
+
+        assertThat(rig.world.runUntil(() -> rig.parts().equals(List.of(1, 0, 0, 0)), millis(20_000)))
+                .isTrue();
     }
 
     /** As from a region that is too busy ever to have a whole result. */

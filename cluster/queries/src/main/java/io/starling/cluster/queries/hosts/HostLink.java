@@ -1,17 +1,17 @@
 package io.starling.cluster.queries.hosts;
 
-import io.starling.cluster.memory.Share;
-import io.starling.cluster.queries.limits.Commons;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.cuts.Strain;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.Share;
 import io.starling.cluster.parts.Install;
 import io.starling.cluster.parts.PartCensus;
 import io.starling.cluster.parts.Session;
 import io.starling.cluster.parts.SessionBuffer;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.timeline.Reported;
 import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.EntryBatch;
@@ -89,7 +89,7 @@ public final class HostLink {
     private long promisedNanos;
 
     HostLink(Env env, Timeline timeline, Address address, long incarnation, int number, Commons commons) {
- starts = commons.startsAt(address.node(), MOST_STARTING);
+        starts = commons.startsAt(address.node(), MOST_STARTING);
         this.env = env;
         this.timeline = timeline;
         this.address = address;

@@ -1,11 +1,11 @@
 package io.starling.cluster.queries.hosts;
 
-import io.starling.cluster.queries.limits.Commons;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;
@@ -66,7 +66,7 @@ public final class Hosts {
     private int linksMade;
 
     public Hosts(Env env, Timeline timeline, Commons commons) {
- this.commons = commons;
+        this.commons = commons;
         this.env = env;
         this.timeline = timeline;
         failover = new Failover(env, timeline);

@@ -84,6 +84,7 @@ public final class Commons {
 
     /** Of the parts that a host has yet to start for the gateway. */
     public Share startsAt(String host, int limit) {
-        return new Share(accounts.startsByHost.computeIfAbsent(host, first -> new AtomicLongArray(actors)), actor, limit);
+        return new Share(
+                accounts.startsByHost.computeIfAbsent(host, first -> new AtomicLongArray(actors)), actor, limit);
     }
 }

@@ -79,8 +79,8 @@ final class Delivery {
         if (verdict == Reach.Verdict.UNCERTAIN) {
             placer.interrupt(plan, snapshot, Upset.WIDENED);
         } else if (merge == null) {
- plan.audience.onFarthest(plan.number, table.count(plan.firstPart), table.lastMeters(plan.firstPart));
- deliver(plan, snapshot, bytes, offset, length, false);
+            plan.audience.onFarthest(plan.number, table.count(plan.firstPart), table.lastMeters(plan.firstPart));
+            deliver(plan, snapshot, bytes, offset, length, false);
         } else {
             if (plan.exactAt == 0) {
                 merge.forgetSent();
@@ -105,7 +105,8 @@ final class Delivery {
      */
     private boolean hasEarnedNarrowing(Plan plan) {
         plan.wastefulChanges += (int) Math.min(CHANGES_PER_PLACED_PART, Reach.waste(plan));
-        return plan.wastefulChanges > CHANGES_PER_PLACED_PART * plan.parts && (plan.parts > 1 || mayNarrow.test(plan));
+        return plan.wastefulChanges > CHANGES_PER_PLACED_PART * plan.parts * Regrets.patience(plan)
+                && (plan.parts > 1 || mayNarrow.test(plan));
     }
 
     private void deliver(Plan plan, long snapshot, byte[] bytes, int offset, int length, boolean more) {

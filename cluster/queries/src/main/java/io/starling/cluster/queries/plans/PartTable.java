@@ -332,7 +332,7 @@ final class PartTable {
         if (entry.changeLength() > 0) {
             addTraffic(part, entry.changeLength(), 1);
             audience.onFarthest(rows[row + NUMBER], entry.count(), entry.measure());
- audience.onChange(rows[row + NUMBER], snapshot, entry.bytes(), entry.changeOffset(), entry.changeLength());
+            audience.onChange(rows[row + NUMBER], snapshot, entry.bytes(), entry.changeOffset(), entry.changeLength());
         }
         return true;
     }

@@ -82,6 +82,7 @@ final class Placer {
     void interrupt(Plan plan, long snapshot, Upset upset) {
         pause(plan, snapshot);
         if (plan.isPlaced()) {
+            Regrets.onUpset(plan, upset);
             replans.accept(1);
             Objects.requireNonNull(upsets.get(upset)).accept(1);
         }

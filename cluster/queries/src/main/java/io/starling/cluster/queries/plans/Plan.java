@@ -104,6 +104,11 @@ public abstract class Plan {
     /** How many changes it has had since it was placed, while it reached needlessly far. */
     int wastefulChanges;
 
+    /** The time of the snapshot at which it last narrowed for that, unless it has widened since. See {@link Regrets}. */
+    int narrowedSecond;
+
+    byte regrets;
+
     /** How many times in a row it has found too few members to tell how far to look. */
     byte blindTries;
 

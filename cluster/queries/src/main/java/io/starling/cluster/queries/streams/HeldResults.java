@@ -1,8 +1,5 @@
 package io.starling.cluster.queries.streams;
 
-import java.util.function.IntFunction;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedResults;
@@ -13,7 +10,10 @@ import io.starling.cluster.memory.Share;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.hosts;
 
-import io.starling.cluster.queries.limits.Commons;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Circle;
@@ -8,6 +7,7 @@ import io.starling.api.v1.Query;
 import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.spaces.Accounts;
@@ -74,8 +74,13 @@ final class RegionMapTest {
         SimNode node = new World(1).node("gateway").boot();
         node.spawn(Address.QUERIES, env -> (from, message) -> {});
         Env env = node.env(Address.QUERIES);
-        HostLink link =
-                new HostLink(env, new Timeline(env, new Accounts()), new Address("host", Address.FIRST_HOST), 1, 1, Commons.among(1, 0).get(0));
+        HostLink link = new HostLink(
+                env,
+                new Timeline(env, new Accounts()),
+                new Address("host", Address.FIRST_HOST),
+                1,
+                1,
+                Commons.among(1, 0).get(0));
         List<Route> routes = new ArrayList<>();
         boxes.forEach(box -> routes.add(new Route(routes.size(), box, link, 0)));
         return new RegionMap(routes);
