@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.index.results.Helpers;
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
@@ -146,7 +147,12 @@ public final class RegionIndex {
      *     polygons that are far slower than usual, may take as long again. Those that find no time left are put off.
      */
     public void settle(long next, long budgetNanos, PartialSink sink) {
-        settle(next, Math.max(LEAST_UPKEEP_NANOS, budgetNanos), budgetNanos, sink);
+        settle(next, budgetNanos, sink, Helpers.NONE);
+    }
+
+    /** The same, but each of the helpers that it takes has that budget too. */
+    public void settle(long next, long budgetNanos, PartialSink sink, Helpers helpers) {
+        settle(next, Math.max(LEAST_UPKEEP_NANOS, budgetNanos), budgetNanos, sink, helpers);
     }
 
     /** Whether another {@link #settle} would bring a result, or more of one. */
@@ -235,7 +241,7 @@ public final class RegionIndex {
         return fleet.labels.size();
     }
 
-    void settle(long next, long upkeepNanos, long startingNanos, PartialSink sink) {
+    void settle(long next, long upkeepNanos, long startingNanos, PartialSink sink, Helpers helpers) {
         if (next < snapshot) {
             Invariant.check(false, "%s is to settle snapshot %d after %d", fleet.box, next, snapshot);
         }
@@ -243,7 +249,7 @@ public final class RegionIndex {
         fleet.advance(next);
         tagWatches.settle(next, sink);
         if (queries != null) {
-            queries.settle(next, upkeepNanos, startingNanos, sink);
+            queries.settle(next, upkeepNanos, startingNanos, sink, helpers);
             if (queries.isIdle()) {
                 dropQueries();
             }

@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.index.results.Helpers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.ChangeReader;
@@ -31,6 +32,8 @@ final class CheckedRegion implements PartialSink {
     private long settling;
     /** The objects at each snapshot that was settled. */
     final Map<Long, List<Report>> pasts = new HashMap<>();
+
+    Helpers helpers = Helpers.NONE;
 
     int longestChange;
     long settledBytes;
@@ -166,7 +169,7 @@ final class CheckedRegion implements PartialSink {
         pasts.put(snapshot, List.copyOf(fleet.values()));
         pasts.keySet().removeIf(past -> past < snapshot - 4_000_000);
         settling = snapshot;
-        index.settle(snapshot, upkeepNanos, startingNanos, this);
+        index.settle(snapshot, upkeepNanos, startingNanos, this, helpers);
         refused.forEach(this::unwatch);
         refused.clear();
         written.clear();

@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.index.results.Helpers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Include;
@@ -57,10 +58,23 @@ class RandomRegionTest {
         assertThat(room.usedBytes).isZero();
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void theyDoSoOnSeveralThreads(long seed) {
+        Room room = seed % 5 == 4 ? new SmallRoom(256 << 10) : Room.UNLIMITED;
+        play(seed, room, seed % 2 == 0 ? new RandomFields(seed) : null, seed % 3 == 0 ? SPACES.size() : 1, true);
+    }
+
     private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces) {
+        play(seed, room, fields, spaces, false);
+    }
+
+    private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces, boolean helped) {
         RandomWorld world = new RandomWorld(seed);
         Random random = world.random;
         CheckedRegion region = new CheckedRegion(world.box, room);
+        var helpers = new RealHelpers(region, seed);
+        region.helpers = helped ? helpers : Helpers.NONE;
         int keys = List.of(10, 150, 600, 1_500).get(random.nextInt(4));
         int queries = keys < 200 ? 200 : 40 + random.nextInt(3) / 2 * 60;
         long stepMicros = random.nextBoolean() ? 1_000_000 : 100_000;
@@ -94,6 +108,7 @@ class RandomRegionTest {
             region.gatherMore();
             region.settle(snapshot, budgetNanos(random), budgetNanos(random));
         }
+        assertThat(helpers.shares > 0).isEqualTo(helped);
         region.subscribers.values().forEach(subscriber -> checkFootprint(region, subscriber));
         List.copyOf(region.subscribers.keySet()).forEach(region::unwatch);
         List.copyOf(region.fleet.keySet()).forEach(region::remove);

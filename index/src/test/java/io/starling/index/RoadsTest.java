@@ -24,11 +24,14 @@ class RoadsTest {
     private long snapshot = 1_000_000;
 
     @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void resultsFollowObjectsThatMoveTurnAndPileUp(long seed) {
         Town town = Town.ofCars(seed);
         var roads = new ByRoad(town);
         var region = new CheckedRegion(Box.GLOBE);
+        if (seed > 6) {
+            region.helpers = new RealHelpers(region, seed);
+        }
         var random = new SplittableRandom(seed);
         long depot = town.somePlace(random);
         List<Long> tags = new ArrayList<>();

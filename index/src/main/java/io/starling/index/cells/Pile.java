@@ -35,8 +35,8 @@ public final class Pile {
         return all.size();
     }
 
-    /** Returns the object with this rank, from 0. */
-    public int get(int rank) {
+    /** Returns the object with this rank, from 0. Several threads may search at once. */
+    public synchronized int get(int rank) {
         while (rank >= head.size()) {
             lengthenHead();
         }

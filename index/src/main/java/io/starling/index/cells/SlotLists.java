@@ -49,15 +49,17 @@ final class SlotLists {
         into.addElements(into.size(), words, first(leaf, 0) + 1 - count(leaf, 0), count(leaf, 0));
     }
 
-    /** Brings whole lists into the cache. */
+    /** Brings whole lists into the cache. Several threads may call it at once. */
     void fetch(int[] leaves, int count) {
-        int[] at = fetchHeads(leaves, count);
+        long sum = 0;
         for (int i = 0; i < count; i++) {
-            at[3 * i] = first(leaves[i], 1);
-            at[3 * i + 1] = first(leaves[i], 1) + count(leaves[i], 1);
-            at[3 * i + 2] = first(leaves[i], 0);
+            sum += heads[leaves[i] * INTS + COUNTS];
         }
-        Prefetch.at(words, at, 3 * count);
+        for (int i = 0; i < count; i++) {
+            int moving = first(leaves[i], 1);
+            sum += words[moving] + words[moving + count(leaves[i], 1)] + words[first(leaves[i], 0)];
+        }
+        Prefetch.keep(sum);
     }
 
     /** The same for the class of one marked object in each leaf. Those from {@code arriving} on need only its last line. */

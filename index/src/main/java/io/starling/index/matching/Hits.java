@@ -13,13 +13,12 @@ import java.util.Arrays;
  */
 public final class Hits {
     public static final int END = Integer.MAX_VALUE;
-    public static final int REPEATED = -1;
 
     /** In a note: the object matched the query's filter, and still does. */
     public static final int PASSES = 4;
 
     /** Beside its change, a hit has this many bits for what its judge has found out. */
-    private static final int NOTE_BITS = 3;
+    static final int NOTE_BITS = 3;
 
     private static final int ROOM_BYTES_PER_HIT = 256;
     private static final int LEAST_MOST = 1 << 12;
@@ -40,9 +39,6 @@ public final class Hits {
 
     private int size;
     private final Slack slack = new Slack();
-
-    /** By change, the last ticket that took it, above that hit's note. */
-    private int[] takers = {};
 
     private final Bits flooded = new Bits();
     private final IntArrayList floodedTickets = new IntArrayList();
@@ -80,11 +76,7 @@ public final class Hits {
     }
 
     /** It uses masks for branches, which would be mispredicted half the time. */
-    public void chain(int changes) {
-        if (takers.length <= changes) {
-            takers = new int[2 * changes + 1];
-        }
-        Arrays.fill(takers, 0, changes, Tickets.IDLE);
+    public void chain() {
         int mostAwake = Math.min(size + floodedTickets.size(), tickets.limit());
         if (awake.length <= mostAwake) {
             awake = new int[mostAwake + mostAwake / 2 + 1];
@@ -131,30 +123,14 @@ public final class Hits {
         return Packed.low(hits[hit]);
     }
 
-    /** Returns a hit's change, or {@link #REPEATED} if the query has taken that already. */
-    public int take(int hit, int ticket) {
-        int change = change(hit);
-        if (takers[change] >> NOTE_BITS == ticket) {
-            return REPEATED;
-        }
-        takers[change] = ticket << NOTE_BITS | note(hit);
-        return change;
-    }
-
-    /** Whether the change is known to pass the filter of the query that took it last. */
-    public boolean passes(int change) {
-        return (takers[change] & PASSES) != 0;
-    }
-
     /** Whether a query was spared some of its changes, and so must search again. */
     public boolean isFlooded(int ticket) {
         return !floodedTickets.isEmpty() && flooded.has(ticket);
     }
 
     public void clear() {
-        if (slack.isLasting(size, Math.max(hits.length, takers.length)) || hits.length > most / 2) {
+        if (slack.isLasting(size, hits.length) || hits.length > most / 2) {
             hits = new long[0];
-            takers = new int[0];
         }
         while (!floodedTickets.isEmpty()) {
             flooded.remove(floodedTickets.popInt());

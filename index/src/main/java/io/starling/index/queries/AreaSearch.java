@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import io.starling.index.queries.Start.Outcome;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Grid;
@@ -26,18 +27,11 @@ final class AreaSearch {
     /** About as many as hold a piece. */
     private static final int WIDE_LEAVES = 400;
 
-    enum Start {
-        STARTED,
-        /** It lies over many leaves, and should let others go first. */
-        WIDE,
-        /** There would be no room to keep its result current. */
-        NO_ROOM
-    }
-
     private final Settlement settlement;
     private final RegionObjects fleet;
     private final LabelFetcher labelFetcher;
     private final QueryGrids plans;
+    private final Errands errands;
     private final Cells cells;
     private final AreaUpkeep upkeep;
     private final ZoneWalk walk;
@@ -56,9 +50,10 @@ final class AreaSearch {
     /** That of the query's cover. */
     private long shape;
 
-    AreaSearch(Settlement settlement, QueryGrids plans, AreaUpkeep upkeep) {
+    AreaSearch(Settlement settlement, QueryGrids plans, Errands errands, AreaUpkeep upkeep) {
         this.settlement = settlement;
         this.plans = plans;
+        this.errands = errands;
         this.upkeep = upkeep;
         fleet = settlement.fleet;
         labelFetcher = new LabelFetcher(fleet.labels);
@@ -67,12 +62,12 @@ final class AreaSearch {
     }
 
     /** Sends the result, or its first piece, unless it returns why not. */
-    Start start(AreaQuery query, boolean othersWait) {
+    Outcome start(AreaQuery query, boolean othersWait) {
         findLeaves(query, othersWait ? WIDE_LEAVES : Integer.MAX_VALUE);
         boolean wide = walk.isOverfull();
         if (wide || !plans.hasRoomForCovers(walk.size())) {
             walk.clear();
-            return wide ? Start.WIDE : Start.NO_ROOM;
+            return wide ? Outcome.WIDE : Outcome.NO_ROOM;
         }
         collectFromLeaves();
         int objects = inside.size() + doubtful.size();
@@ -85,19 +80,19 @@ final class AreaSearch {
             }
             judgeAll(query);
             for (int i = 0; i < query.plan.length; i++) {
-                plans.waste.onDrift(query.plan[i], query.aheadSeconds, met.getInt(i), query.members());
+                errands.onDrift(query.plan[i], query.aheadSeconds, met.getInt(i), query.members());
             }
         }
         if (inside.isEmpty() && doubtful.isEmpty()) {
             finish(query);
-            return Start.STARTED;
+            return Outcome.STARTED;
         }
         Unjudged unjudged = new Unjudged();
         inside.forEach((int slot) -> unjudged.slots.add(slot));
         doubtful.forEach((int slot) -> unjudged.slots.add(slot));
         query.setUnjudged(unjudged);
         gather(query, unjudged);
-        return Start.STARTED;
+        return Outcome.STARTED;
     }
 
     void gatherPiece(AreaQuery query, Unjudged unjudged) {
@@ -254,7 +249,7 @@ final class AreaSearch {
             }
         }
         if (mismatches > 0) {
-            plans.waste.onMismatches(query.plan, query.filter, mismatchedSet, mismatches);
+            errands.onMismatches(query, mismatchedSet, mismatches);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import io.starling.index.matching.Takers;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
@@ -18,15 +19,15 @@ final class AreaUpkeep {
     private final Settlement settlement;
     private final RegionObjects fleet;
     private final ChangeWriter writer;
-    private final QueryGrids plans;
+    private final Errands errands;
     private final QueryTable table;
     private final QueryRows rows;
     private final AreaRows areas;
     private final ChangeLog log;
 
-    AreaUpkeep(Settlement settlement, QueryGrids plans) {
+    AreaUpkeep(Settlement settlement, Errands errands) {
         this.settlement = settlement;
-        this.plans = plans;
+        this.errands = errands;
         fleet = settlement.fleet;
         writer = settlement.writer;
         table = settlement.table;
@@ -48,8 +49,8 @@ final class AreaUpkeep {
         int gain = 0;
         int plainness = rows.flags(row, QueryRows.EXACT | QueryRows.MOVES | QueryRows.BY_RADIUS) ^ QueryRows.EXACT;
         for (int hit = hits.first(ticket); hit != Hits.END; hit = hits.next(hit)) {
-            int change = hits.take(hit, ticket);
-            if (change == Hits.REPEATED) {
+            int change = settlement.takers.take(hits, hit, ticket);
+            if (change == Takers.REPEATED) {
                 continue;
             }
             int member = hits.note(hit) & (WAS | IS);
@@ -81,7 +82,7 @@ final class AreaUpkeep {
         int slot = log.slot(change);
         boolean moves = rows.is(row, QueryRows.MOVES);
         if (moves && member >= IS) {
-            settlement.held.add(slot);
+            settlement.hold(slot);
         }
         double meters = member >= IS && rows.is(row, QueryRows.BY_RADIUS) ? areas.meters(row, log.place(change)) : 0;
         if (member == WAS) {
@@ -97,12 +98,12 @@ final class AreaUpkeep {
     /** For a change that the query has just taken from its hits. */
     private int matches(int row, int change) {
         if ((rows.is(row, QueryRows.EXACT) && settlement.relabeled(row, change) == 0)
-                || plans.areaHits.passes(change)) {
+                || settlement.takers.passes(change)) {
             return WAS | IS;
         }
         int matches = matches(table.filter(row), log, change);
         if (matches == 0) {
-            plans.onMismatch(row, log.labels(change));
+            errands.onMismatch(row, log.labels(change));
         }
         return matches;
     }
@@ -112,8 +113,8 @@ final class AreaUpkeep {
         int before = query.members();
         long effortNanos = settlement.effort.nanos();
         for (int hit = hits.first(query.ticket); hit != Hits.END; hit = hits.next(hit)) {
-            int change = hits.take(hit, query.ticket);
-            if (change == Hits.REPEATED) {
+            int change = settlement.takers.take(hits, hit, query.ticket);
+            if (change == Takers.REPEATED) {
                 continue;
             }
             settlement.countHits(1);
@@ -159,7 +160,7 @@ final class AreaUpkeep {
     void enter(AreaQuery query, int slot, long place, long motion) {
         query.addMembers(1);
         if (query.reportsMoves()) {
-            settlement.held.add(slot);
+            settlement.hold(slot);
         }
         if (!query.isCountOnly()) {
             writer.entered(slot, query.memberMeters(place, motion, settlement.projection));
@@ -197,7 +198,7 @@ final class AreaUpkeep {
                 writer.left(slot);
             }
         } else {
-            settlement.held.add(slot);
+            settlement.hold(slot);
             writer.moved(slot, query.memberMeters(place, motion, settlement.projection));
         }
     }

@@ -8,16 +8,12 @@ import io.starling.index.objects.RegionObjects;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
  * Starts a circle or area whose subscriber has its result from an earlier snapshot. Only an object that has changed since
  * can have entered or left. Those that were near it come from the {@link Past}, and those that are near it from its cells.
  */
 final class CatchUp {
-    private static final int MOST_PASTS = 8;
-    private static final int ENTRY_NANOS = 10;
-
     /** What a large polygon may take for each change. Past that it is gathered afresh, which can be done in steps. */
     private static final int USUAL_EFFORT_NANOS = 1_000;
 
@@ -29,9 +25,6 @@ final class CatchUp {
     private final Zone zone = new Zone();
     private final IntArrayList near = new IntArrayList();
 
-    /** By snapshot, the one that was used last at the end. Many areas come at once, from a few snapshots. */
-    private final Long2ObjectLinkedOpenHashMap<Past> pasts = new Long2ObjectLinkedOpenHashMap<>(0);
-
     CatchUp(Settlement settlement, AreaSearch search, AreaUpkeep upkeep) {
         this.settlement = settlement;
         this.search = search;
@@ -40,12 +33,9 @@ final class CatchUp {
         log = new ChangeLog(fleet.table);
     }
 
-    /** Sends what has changed. Returns false, and sends nothing, if that is not known, too long or too slow. */
-    boolean send(AreaQuery query, long since) {
-        if (!fleet.remembers(since)) {
-            return false;
-        }
-        logChangesNear(query, pastOf(since));
+    /** Sends what has changed. Returns false, and sends nothing, if that is too long or too slow. */
+    boolean send(AreaQuery query, Past past) {
+        logChangesNear(query, past);
         settlement.budget.spend((long) Settlement.HIT_NANOS * log.size());
         long mostEffortNanos = settlement.effort.nanos() + Settlement.STEP_NANOS;
         int change = 0;
@@ -68,25 +58,9 @@ final class CatchUp {
         return done;
     }
 
-    void dropForgotten() {
-        if (!pasts.isEmpty()) {
-            pasts.keySet().removeIf((long snapshot) -> !fleet.remembers(snapshot));
-            near.clear();
-            near.trim(AreaSearch.PIECE_MEMBERS);
-        }
-    }
-
-    private Past pastOf(long since) {
-        Past past = pasts.getAndMoveToLast(since);
-        if (past == null) {
-            past = fleet.past(since);
-            pasts.put(since, past);
-            if (pasts.size() > MOST_PASTS) {
-                pasts.removeFirst();
-            }
-        }
-        settlement.budget.spend((long) ENTRY_NANOS * past.update());
-        return past;
+    void trim() {
+        near.clear();
+        near.trim(AreaSearch.PIECE_MEMBERS);
     }
 
     private void logChangesNear(AreaQuery query, Past past) {
@@ -103,7 +77,7 @@ final class CatchUp {
         search.collectNear(query, near);
         if (query.reportsMoves()) {
             fleet.table.fetch(near.elements(), near.size());
-            near.forEach((int slot) -> settlement.held.add(slot));
+            near.forEach((int slot) -> settlement.hold(slot));
         }
         past.keepChanged(near);
         log.fetch(near.elements(), near.size());

@@ -4,7 +4,6 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.cells.Pile;
 import io.starling.index.objects.RegionObjects;
-import io.starling.index.selections.WasteAccounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +18,7 @@ final class NearestSearch {
     private final Settlement settlement;
     private final RegionObjects fleet;
     private final Cells cells;
-    private final QueryGrids plans;
-    private final WasteAccounts waste;
+    private final Errands errands;
     private final Ranking ranking;
     private final NearestLeaves leaves;
     private final Shortlist shortlist;
@@ -34,13 +32,12 @@ final class NearestSearch {
     /** By grid of the plan, the objects that were read. */
     private int[] met = {};
 
-    NearestSearch(Settlement settlement, QueryGrids plans) {
+    NearestSearch(Settlement settlement, Cells cells, Errands errands) {
         this.settlement = settlement;
-        this.plans = plans;
-        cells = plans.cells;
-        waste = plans.waste;
+        this.cells = cells;
+ this.errands = errands;
         fleet = settlement.fleet;
-        ranking = settlement.table.ranking;
+        ranking = settlement.ranking;
         leaves = new NearestLeaves(cells);
         shortlist = new Shortlist(fleet, leaves.centre);
     }
@@ -48,18 +45,18 @@ final class NearestSearch {
     /** Replaces the query's candidates. Returns false if its grids are not filled yet, or its tree is not grown. */
     boolean fill(NearestQuery query) {
         do {
-            if (!plans.replan(query)) {
+            if (!errands.replan(query)) {
                 return false;
             }
         } while (query.road == null && !run(query));
         if (query.road != null) {
-            roads = roads == null ? new RoadSearch(settlement, plans) : roads;
+            roads = roads == null ? new RoadSearch(settlement, cells, errands) : roads;
             if (!roads.run(query, query.road)) {
                 return false;
             }
         }
         for (int rank = 0; rank < ranking.size(query.row); rank++) {
-            settlement.held.add(ranking.slot(query.row, rank));
+            settlement.hold(ranking.slot(query.row, rank));
         }
         return true;
     }
@@ -78,7 +75,7 @@ final class NearestSearch {
             return false;
         }
         for (int i = 0; i < query.plan.length; i++) {
-            waste.onDrift(query.plan[i], query.aheadSeconds, met[i], query.wanted);
+            errands.onDrift(query.plan[i], query.aheadSeconds, met[i], query.wanted);
         }
         return true;
     }
@@ -125,7 +122,7 @@ final class NearestSearch {
                     slots.add(slot);
                     taken++;
                 }
-            } else if (++mismatches % 16 == 0 && waste.onMismatches(query.plan, query.filter, set, 64)) {
+            } else if (++mismatches % 16 == 0 && errands.onMismatches(query, set, 64)) {
                 forgetWaiting();
                 return false;
             }
@@ -138,7 +135,7 @@ final class NearestSearch {
         settlement.budget.spend((long) Settlement.OBJECT_NANOS * slots.size());
         int mismatches = shortlist.offer(slots.elements(), slots.size());
         forgetWaiting();
-        return mismatches == 0 || !waste.onMismatches(query.plan, query.filter, shortlist.mismatchedSet(), mismatches);
+        return mismatches == 0 || !errands.onMismatches(query, shortlist.mismatchedSet(), mismatches);
     }
 
     private void forgetWaiting() {

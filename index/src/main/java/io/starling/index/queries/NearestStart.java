@@ -6,15 +6,15 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class NearestStart {
     private final Settlement settlement;
     private final Ranking ranking;
-    private final QueryGrids plans;
+    private final Errands errands;
     private final NearestSearch search;
     private final IntArrayList kept = new IntArrayList();
 
-    NearestStart(Settlement settlement, QueryGrids plans, NearestSearch search) {
+    NearestStart(Settlement settlement, Errands errands, NearestSearch search) {
         this.settlement = settlement;
-        this.plans = plans;
+        this.errands = errands;
         this.search = search;
-        ranking = settlement.table.ranking;
+        ranking = settlement.ranking;
     }
 
     /** Whether a live query that has been aimed elsewhere is likely to find its result among its candidates. */
@@ -30,14 +30,13 @@ final class NearestStart {
         if (!(query.live && keepCandidates(query)) && !search.fill(query)) {
             return false;
         }
-        plans.refit(query, false);
+        errands.refit(query, false);
         send(query, query);
         return true;
     }
 
-    /** No object of the region matches. */
+    /** No object of the region matches, and it has no plan. */
     void startEmpty(NearestQuery query) {
-        plans.release(query);
         ranking.aim(query);
         settlement.countHits(1);
         send(query, query);

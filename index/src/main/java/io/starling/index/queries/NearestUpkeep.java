@@ -24,7 +24,7 @@ final class NearestUpkeep {
     private final RegionObjects fleet;
     private final ChangeLog log;
     private final ChangeWriter writer;
-    private final QueryGrids plans;
+    private final Errands errands;
     private final NearestSearch search;
     private final Roster roster;
 
@@ -33,13 +33,13 @@ final class NearestUpkeep {
 
     private int vainHits;
 
-    NearestUpkeep(Settlement settlement, QueryGrids plans, NearestSearch search) {
+    NearestUpkeep(Settlement settlement, Errands errands, NearestSearch search) {
         this.settlement = settlement;
-        this.plans = plans;
+        this.errands = errands;
         this.search = search;
         table = settlement.table;
         rows = table.rows;
-        ranking = table.ranking;
+        ranking = settlement.ranking;
         fleet = settlement.fleet;
         log = fleet.log;
         writer = settlement.writer;
@@ -71,7 +71,7 @@ final class NearestUpkeep {
         boolean tight = vainHits >= VAIN_HITS_PER_LISTING;
         vainHits %= VAIN_HITS_PER_LISTING;
         if ((tight || ranking.guard(row) != guard)
-                && plans.refit((NearestQuery) table.at(row), tight)
+                && errands.refit((NearestQuery) table.at(row), tight)
                 && known
                 && !mayRelist()) {
             roster.clear();
@@ -110,7 +110,7 @@ final class NearestUpkeep {
             if (count == most) {
                 return -1;
             }
-            changes[count] = hits.take(hit, ticket);
+            changes[count] = settlement.takers.take(hits, hit, ticket);
             count += ~changes[count] >>> 31;
         }
         settlement.countHits(count);
@@ -132,7 +132,7 @@ final class NearestUpkeep {
             }
             to = offer(row, slot, meters, from != Ranking.NONE);
         } else {
-            settlement.held.add(slot);
+            settlement.hold(slot);
         }
         int k = ranking.k(row);
         if (isMember(from, k)) {
@@ -188,7 +188,7 @@ final class NearestUpkeep {
         }
         boolean stays = unmoved && matches(row, change);
         if (stays) {
-            settlement.held.add(slot);
+            settlement.hold(slot);
         } else {
             ranking.remove(row, rank);
         }
@@ -212,7 +212,7 @@ final class NearestUpkeep {
             return Ranking.NONE;
         }
         ranking.insert(row, rank, slot, meters);
-        settlement.held.add(slot);
+        settlement.hold(slot);
         if (ranking.size(row) == ranking.room(row)) {
             ranking.trim(row, NearestQuery.wanted(ranking.k(row)));
         }
@@ -222,14 +222,14 @@ final class NearestUpkeep {
     /** Returns false if the object fails the filter, and did so before. */
     private boolean mayMatter(int row, int change) {
         if (rows.is(row, QueryRows.EXACT)
-                || plans.nearestHits.passes(change)
+                || settlement.takers.passes(change)
                 || log.relabeled(change) > settlement.onlyFields.count(change)
                 || table.filter(row).accepts(log.labels(change), fleet.labels)
                 || (settlement.relabeled(row, change) != 0
                         && table.filter(row).accepts(log.oldLabels(change), fleet.labels))) {
             return true;
         }
-        plans.onMismatch(row, log.labels(change));
+        errands.onMismatch(row, log.labels(change));
         return false;
     }
 
@@ -239,7 +239,7 @@ final class NearestUpkeep {
     }
 
     private boolean mayMatchOtherwise(int row, int change) {
-        return settlement.relabeled(row, change) != 0 && !plans.nearestHits.passes(change);
+        return settlement.relabeled(row, change) != 0 && !settlement.takers.passes(change);
     }
 
     private boolean matches(int row, int change) {

@@ -25,7 +25,7 @@ import java.util.function.IntConsumer;
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class QueryGrids {
     /** One in this many hits that fail a filter is looked into. */
-    private static final int MISMATCHES_PER_LOOK = 64;
+    static final int MISMATCHES_PER_LOOK = 64;
 
     /** A hit costs as much as this many objects read by a search. */
     private static final int WASTE_PER_HIT = 10;
@@ -246,7 +246,7 @@ final class QueryGrids {
         }
     }
 
-    private void improve(RegionQuery query) {
+    void improve(RegionQuery query) {
         if (query.live
                 && !query.isGathering()
                 && !table.rows.is(query.row, QueryRows.LEAVING)
@@ -255,17 +255,12 @@ final class QueryGrids {
         }
     }
 
-    /** Lists it afresh unless the disc under which it is listed still fits its guard. Returns whether it will. */
-    boolean refit(NearestQuery query, boolean tightly) {
+    /** Whether the disc under which it is listed no longer fits its guard. */
+    boolean misfits(NearestQuery query, boolean tightly) {
         double meters = query.reachMeters();
         boolean shifted = query.listedMeters != RegionQuery.UNLISTED && query.listedPlace != query.place();
         double shift = shifted ? query.metersTo(query.listedPlace) + Ranking.ROUNDING_METERS : 0;
-        boolean misfits =
-                meters + shift > query.listedMeters || meters * (tightly ? 1 : LOOSEST_DISC) < query.listedMeters;
-        if (misfits) {
-            relist(query);
-        }
-        return misfits;
+        return meters + shift > query.listedMeters || meters * (tightly ? 1 : LOOSEST_DISC) < query.listedMeters;
     }
 
     /** Lists it afresh before the next matching, if it is live then. */

@@ -111,13 +111,16 @@ final class QueryRows extends Slab {
         return faded(words[row + COST_AND_PERIOD], snapshot) >= DEAR_COST;
     }
 
-    void charge(int row, long nanos, long snapshot) {
+    /** Returns whether the query must now be among those that are {@link #perhapsDear}. */
+    boolean charge(int row, long nanos, long snapshot) {
         long before = faded(words[row + COST_AND_PERIOD], snapshot);
         words[row + COST_AND_PERIOD] = costWord(before + nanos, snapshot);
+        return before + nanos >= DEAR_COST && before < DEAR_COST;
+    }
+
+    /** Takes the sum of what rows have been charged. */
+    void chargeAll(long nanos, long snapshot) {
         totalCost = costWord(faded(totalCost, snapshot) + nanos, snapshot);
-        if (before + nanos >= DEAR_COST && before < DEAR_COST) {
-            perhapsDear.add(number(row));
-        }
     }
 
     private static long costWord(long cost, long snapshot) {

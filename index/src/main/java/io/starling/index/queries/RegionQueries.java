@@ -1,5 +1,9 @@
 package io.starling.index.queries;
 
+import io.starling.index.results.Helpers;
+import java.util.ArrayList;
+import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
@@ -25,6 +29,12 @@ public final class RegionQueries {
     /** The set never shrinks below this, so an ordinary round does not make it anew. */
     private static final int USUALLY_WAITING = 300;
 
+    /** So many are prepared for the desks at once. */
+    private static final int MOST_TOGETHER = 4096;
+
+    /** One that has filled a grid says little of the next. */
+    private static final long MOST_USUAL_NANOS = 200_000;
+
     private static final int USUAL_K = 100;
     private static final int USUAL_ALTERNATIVES = 32;
 
@@ -34,10 +44,9 @@ public final class RegionQueries {
     private final Room room;
     private final Settlement settlement;
     private final QueryGrids plans;
-    private final Turns turns;
-    private final NearestStart nearest;
-    private final AreaSearch areaSearch;
-    private final CatchUp catchUp;
+    private final Desks desks;
+    private final Desk own;
+    private final Pasts pasts;
     private final Sleepers sleepers;
     private final IntConsumer restarter = this::restart;
 
@@ -51,6 +60,9 @@ public final class RegionQueries {
     /** Those that have had their piece in this settle. */
     private final IntArrayList handled = new IntArrayList();
 
+    /** What a first result has lately been charged. */
+    private long nanosPerStart = 2 * Settlement.SEARCH_NANOS;
+
     private int guests;
     private long trimmedAt;
 
@@ -60,13 +72,10 @@ public final class RegionQueries {
         table = new QueryTable(fleet);
         settlement = new Settlement(fleet, table, room.limitBytes());
         plans = new QueryGrids(settlement, table, room, this::refuse, restarter);
-        NearestSearch search = new NearestSearch(settlement, plans);
-        AreaUpkeep areas = new AreaUpkeep(settlement, plans);
-        turns = new Turns(settlement, plans, new NearestUpkeep(settlement, plans, search), areas, this::putOff);
-        nearest = new NearestStart(settlement, plans, search);
-        areaSearch = new AreaSearch(settlement, plans, areas);
+        own = new Desk(settlement, plans, this::putOff);
+        desks = new Desks(own, () -> new Desk(settlement.forAnotherDesk(), plans, this::putOff));
         sleepers = new Sleepers(fleet.tagLists);
-        catchUp = new CatchUp(settlement, areaSearch, areas);
+        pasts = new Pasts(fleet);
     }
 
     /** Whether it has no queries, and nothing left that it had made for any. */
@@ -125,7 +134,7 @@ public final class RegionQueries {
             query = copyOf(query);
         }
         query.aim(lonE7, latE7, reachMeters);
-        if (query.live && nearest.mayKeepCandidates(query)) {
+        if (query.live && own.nearest.mayKeepCandidates(query)) {
             table.rows.set(query.row, QueryRows.LEAVING, true);
         } else {
             stop(query);
@@ -160,30 +169,36 @@ public final class RegionQueries {
     }
 
     /** Live queries may spend the first budget on searching again, and those that wait may spend the second. */
-    public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink) {
+    public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink, Helpers helpers) {
         settlement.begin(snapshot);
         plans.matchChanges();
         settlement.budget.renew(upkeepNanos);
-        turns.takeAll(sink);
+        desks.takeTurns(plans.areaHits, sink, helpers);
+        desks.takeTurns(plans.nearestHits, sink, helpers);
         plans.improveSome();
         sleepers.wake(restarter);
         settlement.budget.renew(startingNanos);
         while (!waiting.isEmpty() && !settlement.isSpent()) {
-            startNext(waiting, true, sink);
+            int threads = waiting.size() < 2 ? 1 : helpers.threadsFor(waiting.size() * nanosPerStart);
+            if (threads == 1) {
+                startNext(waiting, sink);
+            } else {
+                startTogether(threads, sink, helpers);
+            }
         }
         for (boolean first = true; !wide.isEmpty() && (first || !settlement.isSpent()); first = false) {
-            startNext(wide, false, sink);
+            startNext(wide, sink);
         }
         gatherPieces(sink);
+        own.errands.finish();
         settlement.writer.flush(sink);
         fleet.logChanges(grids() > 0);
         if (!hasWork()) {
-            catchUp.dropForgotten();
+            pasts.dropForgotten();
         }
         if (!hasWork() && snapshot - trimmedAt > TRIM_MICROS) {
             trimmedAt = snapshot;
-            settlement.writer.trim();
-            areaSearch.trim();
+            desks.trim();
         }
     }
 
@@ -210,19 +225,131 @@ public final class RegionQueries {
         settlement.sendRefusal(query.row);
     }
 
-    /** One with unfilled grids or with subscribers left to answer goes to the back, so that it holds up no other. */
-    private void startNext(IntLinkedOpenHashSet queue, boolean mayYield, PartialSink sink) {
+    private void startNext(IntLinkedOpenHashSet queue, PartialSink sink) {
         RegionQuery query = table.get(queue.removeFirstInt());
-        if (mayYield && !waiting.isEmpty() && !query.live && query instanceof NearestQuery near && isDear(near)) {
-            wide.add(query.number);
-            return;
-        }
         long before = settlement.workedNanos();
         long left = settlement.budget.nanosLeft();
-        if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query, mayYield))) {
-            queue.add(query.number);
+        Start start = prepare(query, queue, queue == waiting && !waiting.isEmpty());
+        if (start != null) {
+            own.answer(start);
+            finish(start, queue);
         }
-        endStep(query, before, left, sink);
+        own.endStep(query, before, left, sink);
+        nanosPerStart += (Math.min(MOST_USUAL_NANOS, left - settlement.budget.nanosLeft()) - nanosPerStart) / 16;
+    }
+
+    /** The twin of one that is among them waits for the next call, in which it can share that one's result. */
+    private void startTogether(int threads, PartialSink sink, Helpers helpers) {
+        long most = Math.min(MOST_TOGETHER, 1 + threads * (settlement.budget.nanosLeft() / Math.max(1, nanosPerStart)));
+        List<Start> starts = new ArrayList<>();
+        var results = new IntOpenHashSet();
+        var twins = new IntArrayList();
+        for (long left = Math.min(most, waiting.size()); left > 0 && !settlement.isSpent(); left--) {
+            RegionQuery query = table.get(waiting.removeFirstInt());
+            boolean mayShare = query instanceof NearestQuery && query.exclusions == null;
+            int result = mayShare ? ((NearestQuery) query).resultHash() : 0;
+            if (mayShare && results.contains(result)) {
+                twins.add(query.number);
+                continue;
+            }
+            long before = settlement.workedNanos();
+            long budget = settlement.budget.nanosLeft();
+            Start start = prepare(query, waiting, !waiting.isEmpty() || !starts.isEmpty());
+            if (start != null && (query instanceof AreaQuery || hasPlan(query))) {
+                starts.add(start);
+                results.add(result);
+            } else if (start != null) {
+                start.outcome = Start.Outcome.UNFILLED;
+                finish(start, waiting);
+            }
+            own.endStep(query, before, budget, sink);
+        }
+        if (!starts.isEmpty()) {
+            desks.answer(starts, threads, sink, helpers);
+        }
+        twins.forEach((int number) -> waiting.addAndMoveToFirst(number));
+        for (int at = starts.size() - 1; at >= 0; at--) {
+            finish(starts.get(at), waiting);
+        }
+        for (int left = twins.size(); left > 0 && !settlement.isSpent(); left--) {
+            startNext(waiting, sink);
+        }
+    }
+
+    /** A query that has moved may keep the one that it has. */
+    private boolean hasPlan(RegionQuery query) {
+        return (query.live && query.plan.length > 0) || plans.replan(query);
+    }
+
+    /**
+     * Does what changes more than the query itself. Returns null if that has answered it, or if it must wait. One with
+     * unfilled grids or with subscribers left to answer goes to the back, so that it holds up no other.
+     */
+    private @Nullable Start prepare(RegionQuery query, IntLinkedOpenHashSet queue, boolean othersWait) {
+        if (query instanceof AreaQuery area) {
+            if (!plans.replan(area)) {
+                queue.add(area.number);
+                return null;
+            }
+            settlement.budget.spend((long) Settlement.CORNER_NANOS * area.prepare());
+            return new Start(area, othersWait, pasts.since(area.since, settlement.budget));
+        }
+        var near = (NearestQuery) query;
+        if (othersWait && !near.live && isDear(near)) {
+            wide.add(near.number);
+            return null;
+        }
+        if (near.followers != null && near.subscribers() > settlement.resultsThatFit(near.k)) {
+            Start some = prepare(splitOff(near, settlement.resultsThatFit(near.k)), wide, false);
+            if (some != null) {
+                own.answer(some);
+                finish(some, wide);
+            }
+            queue.add(near.number);
+            return null;
+        }
+        return answerWithoutSearch(near) ? null : new Start(near, othersWait, null);
+    }
+
+    private boolean answerWithoutSearch(NearestQuery query) {
+        NearestQuery equal = table.joinOrOffer(query);
+        if (equal != null) {
+            own.nearest.send(query, equal);
+            table.handOver(query, equal);
+            remove(query);
+            return true;
+        }
+        if (!sleepers.add(query)) {
+            return false;
+        }
+        plans.release(query);
+        own.nearest.startEmpty(query);
+        goLive(query);
+        return true;
+    }
+
+    private void finish(Start start, IntLinkedOpenHashSet queue) {
+        RegionQuery query = start.query;
+        switch (start.outcome) {
+            case UNTRIED -> queue.addAndMoveToFirst(query.number);
+            case STARTED -> {
+                goLive(query);
+                if (query instanceof AreaQuery area) {
+                    plans.relist(area);
+                    noteIfGathering(area);
+                }
+            }
+            case UNFILLED, WIDE -> {
+                stop(query);
+                (start.outcome == Start.Outcome.WIDE ? wide : queue).add(query.number);
+            }
+            case NO_ROOM -> refuse(query);
+        }
+    }
+
+    private void goLive(RegionQuery query) {
+        query.live = true;
+        table.rows.set(query.row, QueryRows.LEAVING, false);
     }
 
     private static boolean isDear(NearestQuery query) {
@@ -237,50 +364,12 @@ public final class RegionQueries {
             AreaQuery query = (AreaQuery) table.get(gathering.removeFirstInt());
             long before = settlement.workedNanos();
             long left = settlement.budget.nanosLeft();
-            areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged()));
+            own.areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged()));
             noteIfGathering(query);
-            endStep(query, before, left, sink);
+            own.endStep(query, before, left, sink);
         }
         gathering.addAll(handled);
         handled.clear();
-    }
-
-    /** In a first result, encoding and polygons count against the budget too. */
-    private void endStep(RegionQuery query, long workedBefore, long budgetBefore, PartialSink sink) {
-        settlement.budget.spend(settlement.workedNanos() - workedBefore);
-        table.rows.charge(query.row, budgetBefore - settlement.budget.nanosLeft(), settlement.snapshot);
-        settlement.writer.flushIfFull(sink);
-    }
-
-    private boolean start(NearestQuery query) {
-        if (query.followers != null && query.subscribers() > settlement.resultsThatFit(query.k)) {
-            NearestQuery some = splitOff(query, settlement.resultsThatFit(query.k));
-            if (!start(some)) {
-                wide.add(some.number);
-            }
-            return false;
-        }
-        NearestQuery equal = table.joinOrOffer(query);
-        if (equal != null) {
-            nearest.send(query, equal);
-            table.handOver(query, equal);
-            remove(query);
-            return true;
-        }
-        if (sleepers.add(query)) {
-            nearest.startEmpty(query);
-        } else if (!nearest.start(query)) {
-            if (query.road != null && query.road.lacksRoom()) {
-                query.road.forget();
-                refuse(query);
-                return true;
-            }
-            stop(query);
-            return false;
-        }
-        query.live = true;
-        table.rows.set(query.row, QueryRows.LEAVING, false);
-        return true;
     }
 
     /** Gives some of its subscribers to an equal query. They come together again as each starts. */
@@ -298,29 +387,6 @@ public final class RegionQueries {
         copy.include(shared.includes);
         table.add(copy);
         return copy;
-    }
-
-    private boolean start(AreaQuery query, boolean mayYield) {
-        if (!plans.replan(query)) {
-            return false;
-        }
-        settlement.budget.spend((long) Settlement.CORNER_NANOS * query.prepare());
-        query.live = true;
-        plans.relist(query);
-        long since = query.since;
-        query.since = AreaQuery.NO_SNAPSHOT;
-        if (catchUp.send(query, since)) {
-            return true;
-        }
-        switch (areaSearch.start(query, mayYield && !waiting.isEmpty())) {
-            case STARTED -> noteIfGathering(query);
-            case NO_ROOM -> refuse(query);
-            case WIDE -> {
-                stop(query);
-                wide.add(query.number);
-            }
-        }
-        return true;
     }
 
     private void noteIfGathering(AreaQuery query) {

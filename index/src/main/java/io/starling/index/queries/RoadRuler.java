@@ -92,7 +92,9 @@ final class RoadRuler {
     }
 
     private void charge(long bytes) {
-        room.charge(bytes - chargedBytes);
+        synchronized (room) { // The trees of one region may grow on several threads.
+ room.charge(bytes - chargedBytes);
+}
         chargedBytes = bytes;
     }
 }

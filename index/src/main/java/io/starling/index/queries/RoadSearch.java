@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import io.starling.index.cells.Cells;
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.objects.Motion;
@@ -26,7 +27,8 @@ final class RoadSearch {
 
     private final Settlement settlement;
     private final RegionObjects fleet;
-    private final QueryGrids plans;
+    private final Cells cells;
+    private final Errands errands;
     private final Ranking ranking;
     private final NearestLeaves leaves;
     private final IntArrayList read = new IntArrayList(0);
@@ -37,12 +39,13 @@ final class RoadSearch {
 
     private boolean hasBetterPlan;
 
-    RoadSearch(Settlement settlement, QueryGrids plans) {
+    RoadSearch(Settlement settlement, Cells cells, Errands errands) {
         this.settlement = settlement;
-        this.plans = plans;
+        this.cells = cells;
+        this.errands = errands;
         fleet = settlement.fleet;
-        ranking = settlement.table.ranking;
-        leaves = new NearestLeaves(plans.cells);
+        ranking = settlement.ranking;
+        leaves = new NearestLeaves(cells);
     }
 
     /** Replaces the candidates of a query that has a plan. If it returns false it must be run again, and the tree stays. */
@@ -103,7 +106,7 @@ final class RoadSearch {
             return false;
         }
         read.clear();
-        plans.cells.collect(leaves.leaf(), read);
+        cells.collect(leaves.leaf(), read);
         settlement.budget.spend((long) Settlement.OBJECT_NANOS * read.size());
         int mismatches = 0;
         int mismatchedSet = 0;
@@ -117,7 +120,7 @@ final class RoadSearch {
                 keep(slot, ruler);
             }
         }
-        hasBetterPlan = mismatches > 0 && plans.waste.onMismatches(query.plan, query.filter, mismatchedSet, mismatches);
+        hasBetterPlan = mismatches > 0 && errands.onMismatches(query, mismatchedSet, mismatches);
         return !hasBetterPlan;
     }
 

@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import io.starling.index.matching.Takers;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
@@ -8,7 +9,7 @@ import io.starling.index.store.SearchBudget;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Projection;
 
-/** The settle that is going on: its snapshot, what has changed, the time that is left, and where results go. */
+/** The settle that is going on, as one {@link Desk} sees it: its snapshot, what has changed, the time that is left, and where results go. */
 final class Settlement {
     // The prices of work, in nanoseconds. They were fitted to IndexBenchmark.
     static final int HIT_NANOS = 100;
@@ -31,12 +32,14 @@ final class Settlement {
      * are the candidates of nearest queries, and the members of areas that report moves. A change takes its slot out, and a
      * query that still cares adds it again.
      */
-    final Bits held = new Bits();
+    final Bits held;
 
     /** The changes whose object has kept its tags, its marks and its grids, so that its new labels matter only to ranges. */
-    final Bits onlyFields = new Bits();
+    final Bits onlyFields;
 
     final SearchBudget budget = new SearchBudget();
+    final Takers takers = new Takers();
+    final Ranking ranking;
     final ChangeWriter writer;
     final Projection projection = new Projection();
     final Effort effort = new Effort();
@@ -45,19 +48,71 @@ final class Settlement {
     final int pieceBytes;
     final int changeBytes;
     private final int settleBytes;
+    private final long roomBytes;
 
     long snapshot;
 
     private long workedNanos;
     private long sentBytes;
 
+    /** How many desks are at work. Each counts its bytes so many times, as though the others sent as much. */
+    private int desks = 1;
+
+    private long sentBytesAlone;
+
     Settlement(RegionObjects fleet, QueryTable table, long roomBytes) {
+        this(fleet, table, roomBytes, new Bits(), new Bits());
+    }
+
+    private Settlement(RegionObjects fleet, QueryTable table, long roomBytes, Bits held, Bits onlyFields) {
+        this.roomBytes = roomBytes;
+        this.held = held;
+        this.onlyFields = onlyFields;
         pieceBytes = (int) Math.min(PartialSink.PIECE_BYTES, roomBytes / 128);
         changeBytes = (int) Math.min(PartialSink.CHANGE_BYTES, roomBytes / 64);
         settleBytes = (int) Math.min(PartialSink.SETTLE_BYTES, roomBytes / 32);
         this.fleet = fleet;
         this.table = table;
-        writer = new ChangeWriter(fleet, table.ranking);
+        ranking = new Ranking(table.rows, fleet, table::at);
+        writer = new ChangeWriter(fleet, ranking);
+    }
+
+    Settlement forAnotherDesk() {
+        return new Settlement(fleet, table, roomBytes, held, onlyFields);
+    }
+
+    /** Whether other desks are at work too. */
+    boolean isShared() {
+        return desks > 1;
+    }
+
+    /** Each desk gets all the time that the region's own has left, which is one of them. */
+    void beginSharing(Settlement own, int threads) {
+        held.reserve(fleet.table.slots());
+        desks = threads;
+        snapshot = own.snapshot;
+        writer.begin(snapshot);
+        budget.set(own.budget.nanosLeft());
+        sentBytes = own.sentBytes;
+        sentBytesAlone = sentBytes;
+    }
+
+    /** The region's own comes first. */
+    void endSharing(Settlement own) {
+        long bytes = (sentBytes - sentBytesAlone) / desks;
+        sentBytes = sentBytesAlone;
+        own.sentBytes += bytes;
+        own.budget.set(Math.min(own.budget.nanosLeft(), budget.nanosLeft()));
+        desks = 1;
+    }
+
+    /** Puts the object among those that are {@link #held}. */
+    void hold(int slot) {
+        if (isShared()) {
+            held.addAtomically(slot);
+        } else {
+            held.add(slot);
+        }
     }
 
     /** The price of all the hits, encoding and tests on polygons so far. Searches are paid from the budget. */
@@ -114,7 +169,7 @@ final class Settlement {
     void send(int row, int count, double lastMeters) {
         long bytes = (long) writer.bytes() * subscribers(row);
         workedNanos += (long) MEMBER_NANOS * writer.events() + bytes / BYTES_PER_NANO;
-        sentBytes += bytes;
+        sentBytes += bytes * desks;
         if (table.rows.is(row, QueryRows.VALUES)) {
             writer.include(table.includes(row));
         }

@@ -5,7 +5,6 @@ import io.starling.index.results.PartialSink;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.Consumer;
 
 /** Gives each query that changes have hit its turn. Their rows are fetched into the cache together, a batch ahead. */
 final class Turns {
@@ -20,36 +19,26 @@ final class Turns {
     private final QueryGrids plans;
     private final NearestUpkeep nearest;
     private final AreaUpkeep areas;
-    private final Consumer<RegionQuery> putOff;
+    private final Errands errands;
 
     // Of the present batch.
     private final int[] batchRows = new int[BATCH];
     private final IntArrayList lines = new IntArrayList();
 
-    Turns(
-            Settlement settlement,
-            QueryGrids plans,
-            NearestUpkeep nearest,
-            AreaUpkeep areas,
-            Consumer<RegionQuery> putOff) {
+    Turns(Settlement settlement, QueryGrids plans, Errands errands, NearestUpkeep nearest, AreaUpkeep areas) {
         this.settlement = settlement;
         this.plans = plans;
         this.nearest = nearest;
         this.areas = areas;
-        this.putOff = putOff;
+        this.errands = errands;
         table = settlement.table;
         rows = table.rows;
     }
 
-    void takeAll(PartialSink sink) {
-        takeAll(plans.areaHits, sink);
-        takeAll(plans.nearestHits, sink);
-    }
-
-    private void takeAll(Hits hits, PartialSink sink) {
-        hits.chain(settlement.fleet.log.size());
-        for (int from = 0; from < hits.awakeCount(); from += BATCH) {
-            int count = Math.min(hits.awakeCount() - from, BATCH);
+    /** Takes those in this range of the queries that are awake. */
+    void take(Hits hits, int first, int end, PartialSink sink) {
+        for (int from = first; from < end; from += BATCH) {
+            int count = Math.min(end - from, BATCH);
             for (int i = 0; i < count; i++) {
                 batchRows[i] = plans.tickets.row(hits.awake(from + i));
             }
@@ -59,7 +48,6 @@ final class Turns {
                 takeNearest(hits, from, count, sink);
             }
         }
-        hits.clear();
     }
 
     private void takeAreas(Hits hits, int from, int count, PartialSink sink) {
@@ -82,11 +70,8 @@ final class Turns {
     }
 
     private void endTurn(int row, boolean followed, long nanosBefore, PartialSink sink) {
-        if (!followed) {
-            putOff.accept(table.at(row));
-        }
-        plans.afterTurn(row);
-        rows.charge(row, spentNanos() - nanosBefore, settlement.snapshot);
+        errands.afterTurn(row, followed);
+        errands.charge(row, spentNanos() - nanosBefore);
         settlement.writer.flushIfFull(sink);
     }
 

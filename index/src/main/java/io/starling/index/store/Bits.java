@@ -1,10 +1,14 @@
 package io.starling.index.store;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /** A set of small numbers. Unlike {@code BitSet} it does not track its highest word, so clearing a bit is always quick. */
 public final class Bits {
     public static final int NONE = -1;
+
+    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     private long[] words = {};
 
@@ -19,12 +23,24 @@ public final class Bits {
 
     /** Returns whether it was new. */
     public boolean add(int number) {
-        if (number >>> 6 >= words.length) {
-            words = Arrays.copyOf(words, 1 + (number >>> 6) + (number >>> 7));
-        }
+        reserve(number);
         long word = words[number >>> 6];
         words[number >>> 6] = word | 1L << number;
         return (word >>> number & 1) == 0;
+    }
+
+    /** Makes room for all numbers below this. */
+    public void reserve(int limit) {
+        if (limit >>> 6 >= words.length) {
+            words = Arrays.copyOf(words, 1 + (limit >>> 6) + (limit >>> 7));
+        }
+    }
+
+    /** Several threads may call this at once, for numbers that have been {@linkplain #reserve reserved}. */
+    public void addAtomically(int number) {
+        if ((words[number >>> 6] >>> number & 1) == 0) {
+            var unused = (long) WORDS.getAndBitwiseOr(words, number >>> 6, 1L << number);
+        }
     }
 
     /** Returns 1 if it was there, or else 0. */

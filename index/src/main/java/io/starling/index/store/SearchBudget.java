@@ -9,6 +9,11 @@ public final class SearchBudget {
         nanosLeft = Math.max(1, nanos);
     }
 
+    /** Unlike {@link #renew}, it may leave nothing. */
+    public void set(long nanos) {
+        nanosLeft = nanos;
+    }
+
     public void spend(long nanos) {
         nanosLeft -= nanos;
     }

@@ -80,6 +80,12 @@ public final class PartialEntries {
             add(part, kind, 0, measure, EMPTY, 0, 0);
         }
 
+        /** Takes whole entries that another has written. */
+        public void addAll(ByteString entries) {
+            int at = buffer.extend(entries.size());
+            entries.copyTo(buffer.array(), at);
+        }
+
         public int size() {
             return buffer.size();
         }

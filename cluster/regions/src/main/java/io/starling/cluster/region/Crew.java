@@ -1,14 +1,25 @@
 package io.starling.cluster.region;
 
+import java.util.function.Predicate;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
-import io.starling.index.results.PartialSink;
+import io.starling.index.results.Helpers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 
-/** The threads that may work on a host's regions. Only the host's own does, unless there is enough to wake others for. */
+/**
+ * The threads that may work for a host. Only the host's own does, unless there is enough to wake others for. They divide
+ * the regions of a shift, and those that have none left may help with the queries of one that is still at work.
+ */
 final class Crew {
     /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work at least. */
     private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
@@ -18,42 +29,45 @@ final class Crew {
 
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    /** It may touch nothing but its region and its sink. */
-    interface Task {
-        void run(HostedRegion region, PartialSink sink);
-    }
-
     private final Env env;
+    private final Consumer<Results.Parcel> receiver;
     private final int ownThreads;
     private final Hand[] hands;
+    private final AtomicInteger working = new AtomicInteger();
+    private final Queue<Results> spareResults;
     private final RecentShare helpersCpu = new RecentShare(CPU_MEMORY_NANOS);
+    private boolean pressed;
     private long helpedNanos;
     private long countedNanos;
 
-    /** What one thread has done in a shift. */
-    private static final class Hand {
-        final RecordedResults results = new RecordedResults();
-        long workedNanos;
-    }
-
-    /** Helpers idle between the shifts. So to do the work of so many threads, a shift may need twice as many. */
-    Crew(Env env, int threads) {
+    /**
+     * Helpers idle between the shifts. So to do the work of so many threads, a shift may need twice as many.
+     *
+     * @param receiver gets the results on the host's own thread, each part's in their order
+     */
+    Crew(Env env, int threads, Consumer<Results.Parcel> receiver) {
         this.env = env;
+        this.receiver = receiver;
         ownThreads = threads;
         hands = new Hand[Math.max(threads, Math.min(2 * threads, env.cores()))];
         for (int thread = 0; thread < hands.length; thread++) {
             hands[thread] = new Hand();
         }
+        spareResults = new ArrayBlockingQueue<>(hands.length);
         countedNanos = env.nanos();
     }
 
-    int size() {
-        return ownThreads;
+    /** Whether time is short, so that a short turn counts for more than the cores that it takes. */
+    boolean isPressed() {
+        return env.busy() > PRESSED;
     }
 
-    /** The results go to the sink on the host's own thread, each region's in their order. */
-    Shift newShift(PartialSink sink, Task task) {
-        return new Shift(sink, task);
+    /**
+     * @param size the largest items start first, so that no long one is left to start last
+     * @param task may change nothing but its item and its hand
+     */
+    <T> Shift<T> newShift(ToDoubleFunction<T> size, BiConsumer<T, Hand> task) {
+        return new Shift<>(Comparator.comparingDouble(size).reversed(), task);
     }
 
     /** The share of a core that each of its threads has lately used, on average. */
@@ -67,73 +81,125 @@ final class Crew {
         return (env.cpu() + helpersCpu.get()) / ownThreads;
     }
 
-    /** One kind of work that comes again and again. How long it took the last times says how many threads it needs. */
-    final class Shift implements Env.Job {
-        /** So that no long one is left to start last. */
-        private static final Comparator<HostedRegion> BUSIEST_FIRST =
-                Comparator.comparingDouble(region -> -region.meter.busy());
+    private int threadsWorth(long nanos, int most) {
+        return (int) Math.max(1, Math.min(most, nanos / NANOS_PER_THREAD + (pressed ? 1 : 0)));
+    }
 
-        private final List<HostedRegion> regions = new ArrayList<>();
-        private final PartialSink sink;
-        private final Task task;
+    /** One thread's part in a shift. */
+    final class Hand implements Helpers {
+        final Results results = new Results();
+
+        private long workedNanos;
+        private long borrowedNanos;
+
+        /** How long other threads have worked for it in this shift. */
+        long borrowedNanos() {
+            return borrowedNanos;
+        }
+
+        @Override
+        public int threadsFor(long nanos) {
+            return threadsWorth(nanos, 1 + hands.length - working.get());
+        }
+
+        @Override
+        public void share(int jobs, int threads, Job job) {
+            var sinks = new Results[threads];
+            var nanos = new long[threads];
+            sinks[0] = results;
+            for (int thread = 1; thread < threads; thread++) {
+                sinks[thread] = Objects.requireNonNullElseGet(spareResults.poll(), Results::new);
+            }
+            working.addAndGet(threads - 1);
+            env.inParallel(jobs, threads, (number, thread) -> {
+                long beganNanos = env.nanos();
+                job.run(number, thread, sinks[thread]);
+                nanos[thread] += env.nanos() - beganNanos;
+            });
+            working.addAndGet(1 - threads);
+            for (int thread = 1; thread < threads; thread++) {
+                sinks[thread].moveTo(results::add);
+                var unused = spareResults.offer(sinks[thread]);
+                borrowedNanos += nanos[thread];
+            }
+        }
+    }
+
+    /** One kind of work that comes again and again. How long it took the last times says how many threads it needs. */
+    final class Shift<T> implements Env.Job {
+        private final List<T> items = new ArrayList<>();
+        private final Comparator<T> order;
+        private final BiConsumer<T, Hand> task;
         private long recentNanos;
 
-        private Shift(PartialSink sink, Task task) {
-            this.sink = sink;
+        private Shift(Comparator<T> order, BiConsumer<T, Hand> task) {
+            this.order = order;
             this.task = task;
         }
 
-        void add(HostedRegion region) {
-            regions.add(region);
+        void add(T item) {
+            items.add(item);
         }
 
         int size() {
-            return regions.size();
+            return items.size();
+        }
+
+        int count(Predicate<T> which) {
+            int count = 0;
+            for (int i = 0; i < items.size(); i++) {
+                count += which.test(items.get(i)) ? 1 : 0;
+            }
+            return count;
         }
 
         boolean hasIdleThread() {
-            return regions.size() < ownThreads;
+            return items.size() < ownThreads;
         }
 
         int threads() {
-            long shares = recentNanos / NANOS_PER_THREAD + (env.busy() > PRESSED ? 1 : 0);
-            return (int) Math.min(Math.min(hands.length, regions.size()), Math.max(1, shares));
+            pressed = isPressed();
+            return threadsWorth(recentNanos, Math.min(hands.length, items.size()));
         }
 
-        /** Runs the task for the regions that have been added, and forgets them. */
+        /** Runs the task for the items that have been added, and forgets them. */
         void run() {
-            if (!regions.isEmpty()) {
-                long workedNanos = threads() == 1 ? runAlone() : runTogether(threads());
-                recentNanos = Math.max(workedNanos, (recentNanos + workedNanos) / 2);
-                regions.clear();
+            if (items.isEmpty()) {
+                return;
             }
+            int threads = threads();
+            if (threads == 1) {
+                for (int number = 0; number < items.size(); number++) {
+                    run(number, 0);
+                    hands[0].results.moveTo(receiver);
+                }
+            } else {
+                items.sort(order);
+                env.inParallel(items.size(), threads, this);
+            }
+            long workedNanos = collect(threads);
+            recentNanos = Math.max(workedNanos, (recentNanos + workedNanos) / 2);
+            items.clear();
         }
 
         @Override
         public void run(int number, int thread) {
             long beganNanos = env.nanos();
-            task.run(regions.get(number), hands[thread].results);
+            working.incrementAndGet();
+            task.accept(items.get(number), hands[thread]);
+            working.decrementAndGet();
             hands[thread].workedNanos += env.nanos() - beganNanos;
         }
 
-        private long runAlone() {
-            long beganNanos = env.nanos();
-            for (int i = 0; i < regions.size(); i++) {
-                task.run(regions.get(i), sink);
-            }
-            return env.nanos() - beganNanos;
-        }
-
-        private long runTogether(int threads) {
-            regions.sort(BUSIEST_FIRST);
-            env.inParallel(regions.size(), threads, this);
+        private long collect(int threads) {
             long workedNanos = 0;
             for (int thread = 0; thread < threads; thread++) {
                 Hand hand = hands[thread];
-                hand.results.moveTo(sink);
+                hand.results.moveTo(receiver);
                 workedNanos += hand.workedNanos;
-                helpedNanos += thread == 0 ? 0 : hand.workedNanos;
+                helpedNanos += hand.borrowedNanos + (thread == 0 ? 0 : hand.workedNanos);
                 hand.workedNanos = 0;
+                hand.borrowedNanos = 0;
             }
             return workedNanos;
         }

@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.parts.Session;
@@ -18,6 +19,12 @@ final class FrameSender {
     private static final int LATE_MESSAGE_BYTES = 32 << 10;
     /** Merging gains nothing until about an entry for each part waits, so less than that only queues. */
     private static final long QUEUED_BYTES_PER_PART = 100;
+
+    /** Nor does it gain until objects have reported twice, and so frames queue for as long as they may still be fresh. */
+    private static final long QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** About a millisecond's work. */
+    private static final int LATE_BYTES_AT_ONCE = 256 << 10;
 
     /** The parts that the frames speak of. */
     interface Parts {
@@ -44,11 +51,19 @@ final class FrameSender {
     private final LateEntries late;
     private final PartialEntries.Writer lateEntries = new PartialEntries.Writer();
     private final List<EntryBatch> batches = new ArrayList<>();
+
+    // Those that have been set aside and are not merged yet, and the merged ones that are ready to leave.
+    private final List<EntryBatch> unmerged = new ArrayList<>();
+    private final List<PartialFrame.Builder> written = new ArrayList<>();
+
     private final LongLinkedOpenHashSet closedRegions = new LongLinkedOpenHashSet();
     private long snapshot;
     private float load;
     /** Some of the present frame has left, so the rest must follow as it is. */
     private boolean begun;
+
+    /** The session's queue may hold a merged frame, which is older than its place there says. */
+    private boolean behind;
 
     /** @param windowBytes how much the gateway may leave unconfirmed before frames wait */
     FrameSender(Session session, Parts parts, long windowBytes, long snapshot) {
@@ -78,7 +93,7 @@ final class FrameSender {
 
     /** Whether some entries or snapshots wait for room. */
     boolean isLate() {
-        return !late.isEmpty() || session.isBackedUp();
+        return hasSetAside() || session.isBackedUp();
     }
 
     /** What it keeps for the gateway. */
@@ -87,21 +102,27 @@ final class FrameSender {
     }
 
     void reuseIfHeard() {
-        if (batches.isEmpty()) {
+        if (batches.isEmpty() && unmerged.isEmpty()) {
             entries.buffer.reuseHeard(session);
             lateEntries.buffer.reuseHeard(session);
         }
     }
 
-    void sendIfFull() {
-        if (entries.size() < MESSAGE_BYTES) {
-            return;
+    /** Takes whole entries that hold at the present snapshot, and sends as many as fill messages. */
+    void add(ByteString more) {
+        int from = 0;
+        if (entries.size() + more.size() >= MESSAGE_BYTES) {
+            int end = 0;
+            for (var entry = new PartialEntries.Reader().open(more); entry.next(); ) {
+                end += entry.size();
+                if (entries.size() + end - from >= MESSAGE_BYTES) {
+                    entries.addAll(more.substring(from, end));
+                    from = end;
+                    sendFull();
+                }
+            }
         }
-        if (mayPost()) {
-            post(true);
-        } else {
-            setAside();
-        }
+        entries.addAll(from == 0 ? more : more.substring(from));
     }
 
     void send(float hostLoad) {
@@ -111,29 +132,76 @@ final class FrameSender {
             post(false);
         } else {
             setAside();
-            catchUp();
         }
     }
 
-    /** Sends what has waited, as far as there is room. All parts have settled the present snapshot. */
-    void catchUp() {
+    boolean hasUnmerged() {
+        return !unmerged.isEmpty();
+    }
+
+    /** Like {@link #writeLate}, it may run on another thread while the host's own waits. */
+    void merge() {
+        unmerged.forEach(batch -> late.add(batch.getSnapshot(), batch.getEntries()));
+        unmerged.clear();
+    }
+
+    /**
+     * Returns whether some of what was merged can leave now, through {@link #writeLate} and {@link #postLate}. All parts
+     * have settled the present snapshot, and nothing is unmerged.
+     */
+    boolean mayCatchUp() {
         session.flush();
-        while (!late.isEmpty() && hasRoom()) {
-            if (!late.hasSealed() && !late.sealToAnchor()) {
-                parts.onFrameEnding();
-                setAside();
-                late.seal();
-            }
-            long at = late.nextSnapshot();
-            PartialFrame.Builder frame =
-                    PartialFrame.newBuilder().setSnapshot(at).setLate(true);
-            frame.setContinued(!late.writeSome(lateEntries, LATE_MESSAGE_BYTES));
-            post(frame.addBatches(EntryBatch.newBuilder().setSnapshot(at).setEntries(lateEntries.buffer.take())));
+        if (late.isEmpty() || !hasRoom()) {
+            return false;
         }
+        if (!late.hasSealed() && !late.sealToAnchor()) {
+            parts.onFrameEnding();
+            setAside();
+            merge();
+            late.seal();
+        }
+        return true;
+    }
+
+    void writeLate() {
+        long at = late.nextSnapshot();
+        boolean continued = true;
+        for (int bytes = 0; continued && bytes < LATE_BYTES_AT_ONCE; ) {
+            continued = !late.writeSome(lateEntries, LATE_MESSAGE_BYTES);
+            bytes += lateEntries.size();
+            written.add(PartialFrame.newBuilder()
+                    .setSnapshot(at)
+                    .setLate(true)
+                    .setContinued(continued)
+                    .addBatches(EntryBatch.newBuilder().setSnapshot(at).setEntries(lateEntries.buffer.take())));
+        }
+    }
+
+    void postLate() {
+        behind |= !written.isEmpty();
+        written.forEach(this::post);
+        written.clear();
+    }
+
+    private void sendFull() {
+        if (mayPost()) {
+            post(true);
+        } else {
+            setAside();
+        }
+    }
+
+    private boolean hasSetAside() {
+        return !late.isEmpty() || hasUnmerged();
     }
 
     private boolean mayPost() {
-        return begun || (late.isEmpty() && hasRoom());
+        behind &= session.isBackedUp();
+        return begun || (!hasSetAside() && (hasRoom() || mayQueue()));
+    }
+
+    private boolean mayQueue() {
+        return !behind && session.unheardBytes() < windowBytes && session.waitedNanos() < QUEUED_NANOS;
     }
 
     private boolean hasRoom() {
@@ -144,9 +212,9 @@ final class FrameSender {
 
     private void setAside() {
         endBatch();
-        batches.forEach(batch -> late.add(batch.getSnapshot(), batch.getEntries()));
+        unmerged.addAll(batches);
         batches.clear();
-        late.add(snapshot, ByteString.EMPTY);
+        unmerged.add(EntryBatch.newBuilder().setSnapshot(snapshot).build());
     }
 
     private void post(boolean continued) {

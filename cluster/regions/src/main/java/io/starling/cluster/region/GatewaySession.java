@@ -1,10 +1,11 @@
 package io.starling.cluster.region;
 
+import com.google.protobuf.ByteString;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.parts.Install;
 import io.starling.cluster.parts.PartCensus;
 import io.starling.cluster.parts.PartIds;
-import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.parts.PartialEntries.Kind;
 import io.starling.cluster.parts.Session;
 import io.starling.cluster.wire.Orders;
@@ -54,8 +55,6 @@ final class GatewaySession implements FrameSender.Parts {
     /** In the order in which they are served. */
     private final WaitingInstalls[] queues = {urgent, patient, large};
 
-    private final Install install = new Install();
-    private final LongArrayList refused = new LongArrayList();
     private final PartCensus census = new PartCensus();
     private long orderedCensus;
 
@@ -79,6 +78,10 @@ final class GatewaySession implements FrameSender.Parts {
 
     static int numberOf(long tag) {
         return (int) ((tag & ~(PartialSink.LEAN_MOVES | PartialSink.NAMED_LEAVERS)) >>> NUMBER_SHIFT);
+    }
+
+    static boolean isWantedOnce(long tag) {
+        return (tag & ONCE) != 0;
     }
 
     void onMessage(RegionMessage message) {
@@ -113,39 +116,29 @@ final class GatewaySession implements FrameSender.Parts {
     void startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
         int left = most;
         for (WaitingInstalls queue = dueQueue(snapshot); left > 0 && queue != null; queue = dueQueue(snapshot)) {
+            var install = new Install();
             byte[] bytes = queue.take(install);
             HostedPart part = queueOf(install).equals(queue) ? find(install.part) : null;
             if (part != null && part.waiting) {
-                start(part, bytes, regions.apply(install.region));
+                start(part, install, bytes, regions.apply(install.region));
                 left -= 1 + part.bytes / BYTES_PER_START;
             }
         }
         lateStarts -= most - left;
     }
 
-    void onResult(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
-        long id = tag & PartIds.MASK;
-        frame.entries.add(id, complete ? Kind.WHOLE : Kind.UNFINISHED, count, lastMeters, change, at, length);
-        HostedPart part = awaitedBytes == 0 ? null : find(id);
-        if (part != null) {
-            await(part, 0);
+    void onResults(Results.Parcel results) {
+        ByteString entries = results.takeEntries();
+        if (awaitedBytes != 0) {
+            awaitNoLonger(entries);
         }
-        if (complete && (tag & ONCE) != 0) {
-            answered.add(id);
-        }
-        frame.sendIfFull();
+        frame.add(entries);
+        answered.addAll(results.answered);
+        results.refused.forEach((long id) -> end(id));
     }
 
     void note(long tag, Kind kind, double measure) {
         frame.entries.add(tag & PartIds.MASK, kind, measure);
-    }
-
-    /** The part has missed this snapshot's changes, so the gateway must hear that before it hears of the snapshot. */
-    void onRefused(long tag) {
-        note(tag, Kind.UNFINISHED, 0);
-        note(tag, Kind.PUT_OFF, 0);
-        note(tag, Kind.REFUSED, 0);
-        refused.add(tag & PartIds.MASK);
     }
 
     /** Ends a part between two settles. */
@@ -153,14 +146,6 @@ final class GatewaySession implements FrameSender.Parts {
         if (end(tag & PartIds.MASK)) {
             note(tag, why, load);
         }
-    }
-
-    /** The index may not be called while it settles. */
-    void afterSettling() {
-        for (int i = 0; i < refused.size(); i++) {
-            end(refused.getLong(i));
-        }
-        refused.clear();
     }
 
     /** A new snapshot is news by itself, to a gateway that has parts here. */
@@ -173,7 +158,6 @@ final class GatewaySession implements FrameSender.Parts {
 
     /** Between snapshots only what cannot wait is sent, since the next may be long in coming. */
     void sendIfPressing(float load) {
-        frame.catchUp();
         if (owesFrameNow || frame.hasClosedRegions()) {
             send(load);
         }
@@ -204,7 +188,7 @@ final class GatewaySession implements FrameSender.Parts {
 
     void onRegionClosed(HostedRegion region) {
         List<HostedPart> lost = parts.values().stream()
-                .filter(part -> region.equals(part.region))
+                .filter(part -> part.runsIn(region))
                 .toList();
         if (!lost.isEmpty()) {
             lost.forEach(part -> end(part.id));
@@ -244,14 +228,15 @@ final class GatewaySession implements FrameSender.Parts {
 
     /** Each queue gets the whole block if it holds any of its own, and skips the others'. */
     private void accept(byte[] installs, long notBefore) {
+        var install = new Install();
         for (int at = 0; at < installs.length; ) {
             at = install.read(installs, at);
-            accept();
+            accept(install);
             queueOf(install).addOnce(installs, notBefore);
         }
     }
 
-    private void accept() {
+    private void accept(Install install) {
         HostedPart part = parts.get(PartIds.slot(install.part));
         if (part == null) {
             part = new HostedPart();
@@ -276,7 +261,7 @@ final class GatewaySession implements FrameSender.Parts {
         part.waiting = true;
     }
 
-    private void start(HostedPart part, byte[] bytes, @Nullable HostedRegion region) {
+    private void start(HostedPart part, Install install, byte[] bytes, @Nullable HostedRegion region) {
         part.waiting = false;
         if (region == null || !region.isReady()) {
             // A gateway learns of a region only after it was ready, so this one is gone and will not be back.
@@ -284,17 +269,23 @@ final class GatewaySession implements FrameSender.Parts {
             end(part.id);
             return;
         }
-        region.begin();
         long flags = (install.once ? ONCE : 0) | (install.lean ? PartialSink.LEAN_MOVES : 0);
         flags |= install.namesLeavers ? PartialSink.NAMED_LEAVERS : 0;
-        boolean started = part.start(install, bytes, region, (long) number << NUMBER_SHIFT | flags | part.id);
-        region.endQueryWork();
-        if (!started) {
+        if (!part.start(install, bytes, region, (long) number << NUMBER_SHIFT | flags | part.id)) {
             evict(part.id, Kind.REFUSED, PartialEntries.LACKS_MAP);
             return;
         }
         long mostBytes = (long) part.k * region.longestMemberBytes();
         await(part, mostBytes > QueryRoom.LARGE_BYTES ? mostBytes : 0);
+    }
+
+    private void awaitNoLonger(ByteString entries) {
+        for (var entry = new PartialEntries.Reader().open(entries); awaitedBytes != 0 && entry.next(); ) {
+            HostedPart part = find(entry.part());
+            if (part != null) {
+                await(part, 0);
+            }
+        }
     }
 
     private void await(HostedPart part, long bytes) {

@@ -3,12 +3,10 @@ package io.starling.cluster.region;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
-import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.parts.Session;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
-import io.starling.index.results.PartialSink;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +21,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A host's sessions, one at most for each actor of a gateway. It gives each result to the session that its tag names. */
-final class GatewaySessions implements PartialSink {
+final class GatewaySessions {
     private static final long MOST_SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int WEIGHT_OF_LATE_SILENCE = 5;
     private static final long MOST_UNHEARD_BYTES = 32L << 20;
@@ -100,24 +98,8 @@ final class GatewaySessions implements PartialSink {
         }
     }
 
-    @Override
-    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
-        of(tag).onResult(tag, count, lastMeters, complete, change, at, length);
-    }
-
-    @Override
-    public void pieceEnded(long tag) {
-        of(tag).note(tag, PartialEntries.Kind.AWAITING_PULL, 0);
-    }
-
-    @Override
-    public void putOff(long tag) {
-        of(tag).note(tag, PartialEntries.Kind.PUT_OFF, 0);
-    }
-
-    @Override
-    public void refused(long tag) {
-        of(tag).onRefused(tag);
+    void onResults(Results.Parcel results) {
+        Objects.requireNonNull(byNumber.get(results.session)).onResults(results);
     }
 
     private @Nullable GatewaySession open(Address from, RegionMessage message, long snapshot) {

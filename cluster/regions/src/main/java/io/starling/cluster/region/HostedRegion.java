@@ -1,5 +1,8 @@
 package io.starling.cluster.region;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RoadMaps;
 import io.starling.cluster.feed.RegionFeed;
@@ -8,7 +11,6 @@ import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.placement.RegionMeter;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.index.RegionIndex;
-import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import java.util.function.IntPredicate;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class HostedRegion implements RegionSink {
     private static final int BARE_MEMBER_BYTES = 90;
 
+    private static final int KEPT_ORDERS = 1024;
+
     final long id;
     final RegionIndex index;
     final RegionMeter meter;
@@ -26,9 +30,9 @@ final class HostedRegion implements RegionSink {
     private final Env env;
     private final Box box;
     private final RegionFeed feed;
+    private List<Consumer<RegionIndex>> orders = new ArrayList<>();
     private boolean ready;
     private boolean newWork;
-    private long beganNanos;
     private RegionReport.@Nullable Unfit unfit;
 
     HostedRegion(Env env, long id, Box box, RegionFeed feed, QueryRoom room) {
@@ -77,15 +81,6 @@ final class HostedRegion implements RegionSink {
         return index.bytes() + feed.bytes();
     }
 
-    void begin() {
-        beganNanos = env.nanos();
-    }
-
-    /** Counts the time since {@link #begin} as work that only a copy with queries has. */
-    void endQueryWork() {
-        meter.onQueries(env.nanos() - beganNanos);
-    }
-
     boolean isReady() {
         return ready && !feed.isLost();
     }
@@ -120,7 +115,7 @@ final class HostedRegion implements RegionSink {
     }
 
     void approach(long snapshot) {
-        begin();
+        long beganNanos = env.nanos();
         if (feed.isFarFrom(snapshot)) {
             feed.approach(snapshot, this);
         } else {
@@ -131,17 +126,40 @@ final class HostedRegion implements RegionSink {
     }
 
     /** Settles at once, while the new rows are in the cache. */
-    void reach(long snapshot, long searchNanos, PartialSink sink) {
+    void reach(long snapshot, long searchNanos, Crew.Hand hand) {
         if (isReady()) {
-            begin();
+            long beganNanos = env.nanos();
             feed.reach(snapshot, this);
             meter.onRows(env.nanos() - beganNanos);
-            settle(snapshot, searchNanos, sink);
+            settle(snapshot, searchNanos, hand);
         }
     }
 
-    void onNewWork() {
+    /** It is carried out before the next settle, on the thread that has that. */
+    void order(Consumer<RegionIndex> order) {
+        orders.add(order);
+    }
+
+    /** The same for one that a settle must follow soon. */
+    void orderWork(Consumer<RegionIndex> order) {
+        order(order);
         newWork = true;
+    }
+
+    /** Its index, with just the queries that the host has ordered. */
+    RegionIndex withOrdersDone() {
+        for (int i = 0; i < orders.size(); i++) {
+            orders.get(i).accept(index);
+        }
+        if (orders.size() > KEPT_ORDERS) {
+            orders = new ArrayList<>();
+        }
+        orders.clear();
+        return index;
+    }
+
+    boolean hasQueries() {
+        return index.queries() > 0 || newWork;
     }
 
     /** Whether another settle at the same snapshot would answer more. */
@@ -149,11 +167,11 @@ final class HostedRegion implements RegionSink {
         return isReady() && (newWork || index.gathering());
     }
 
-    void settle(long snapshot, long searchNanos, PartialSink sink) {
+    void settle(long snapshot, long searchNanos, Crew.Hand hand) {
         newWork = false;
-        begin();
-        index.settle(snapshot, searchNanos, sink);
-        endQueryWork();
+        long beganNanos = env.nanos() + hand.borrowedNanos();
+        withOrdersDone().settle(snapshot, searchNanos, hand.results, hand);
+        meter.onQueries(env.nanos() + hand.borrowedNanos() - beganNanos);
     }
 
     RegionReport report() {

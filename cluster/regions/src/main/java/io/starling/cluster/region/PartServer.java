@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import java.util.function.ToDoubleFunction;
 import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.cuts.Strain;
 import io.starling.cluster.env.Address;
@@ -24,8 +25,15 @@ import org.slf4j.LoggerFactory;
 final class PartServer {
     private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
 
-    private static final int STARTS_PER_TURN = 1000;
-    private static final long SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final ToDoubleFunction<HostedRegion> BUSY = region -> region.meter.busy();
+
+    // A settle's searches get a third as long as the last snapshot took, so that long turns bring no fewer of them.
+    private static final int UPKEEP_PER_SEARCH = 3;
+    private static final long LEAST_SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final long MOST_SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(25);
+
+    /** No start is cheaper, so enough parts wait in the regions. */
+    private static final int NANOS_PER_START = 3000;
 
     /** Each region gets this much however many there are, so that its new queries wait for no other's. */
     private static final long LEAST_SEARCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -47,14 +55,16 @@ final class PartServer {
     private static final int MOST_SHED_IN_A_REGION = 3000;
 
     final GatewaySessions sessions;
+    final Crew crew;
 
     private final Env env;
     private final Long2ObjectMap<HostedRegion> regions;
-    private final Crew.Shift approaching;
-    private final Crew.Shift answering;
-    private final Crew.Shift standingBy;
-    private final Crew.Shift searching;
-    private final Crew.Shift loading;
+    private final Crew.Shift<HostedRegion> approaching;
+    private final Crew.Shift<HostedRegion> answering;
+    private final Crew.Shift<HostedRegion> standingBy;
+    private final Crew.Shift<HostedRegion> searching;
+    private final Crew.Shift<HostedRegion> loading;
+    private final LateFrames late;
     private final Strain strain;
     private final int threads;
     private final DoubleConsumer evictions;
@@ -68,17 +78,19 @@ final class PartServer {
     private boolean unfinishedSnapshot;
     private long ticks;
 
-    PartServer(Env env, Long2ObjectMap<HostedRegion> regions, Crew crew, long heapBytes) {
+    PartServer(Env env, Long2ObjectMap<HostedRegion> regions, int threads, long heapBytes) {
         this.env = env;
         this.regions = regions;
         sessions = new GatewaySessions(env, heapBytes);
-        approaching = crew.newShift(sessions, (region, sink) -> region.approach(approached));
-        answering = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
-        standingBy = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
-        searching = crew.newShift(sessions, (region, sink) -> region.settle(snapshot, searchNanos, sink));
+        crew = new Crew(env, threads, sessions::onResults);
+        late = new LateFrames(sessions, crew);
+        approaching = crew.newShift(BUSY, (region, hand) -> region.approach(approached));
+        answering = crew.newShift(BUSY, (region, hand) -> region.reach(snapshot, searchNanos, hand));
+        standingBy = crew.newShift(BUSY, (region, hand) -> region.reach(snapshot, searchNanos, hand));
+        searching = crew.newShift(BUSY, (region, hand) -> region.settle(snapshot, searchNanos, hand));
         loading = crew.newShift(
-                sessions, (region, sink) -> region.load(LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
-        threads = crew.size();
+                BUSY, (region, hand) -> region.load(LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
+        this.threads = threads;
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
         fed = Stage.FED.meter(env);
@@ -95,7 +107,7 @@ final class PartServer {
 
     void onRegionClosed(HostedRegion region) {
         sessions.all().forEach(session -> session.onRegionClosed(region));
-        region.index.dropQueries();
+        region.withOrdersDone().dropQueries();
     }
 
     /**
@@ -115,7 +127,7 @@ final class PartServer {
         approached = next;
         approaching.run();
         strain.onWork(env.nanos() - beganNanos);
-        sessions.all().forEach(session -> session.sendIfPressing(load)); // Or its gateways would start all parts anew.
+        sendIfPressing(); // Or its gateways would start all parts anew.
         askForTurn();
         return true;
     }
@@ -134,10 +146,11 @@ final class PartServer {
         }
         startParts();
         boolean readied = false;
+        boolean together = threads > 1 && crew.isPressed(); // The spares then fill the threads that would only wait.
         for (HostedRegion region : regions.values()) {
             readied |= region.becomeReadyAt(next);
             if (region.isReady()) {
-                (region.index.queries() > 0 ? answering : standingBy).add(region);
+                (together || region.hasQueries() ? answering : standingBy).add(region);
             }
         }
         long searchedNanos = settle(answering);
@@ -145,6 +158,7 @@ final class PartServer {
         for (GatewaySession session : sessions.all()) {
             session.sendAfterSnapshot(load);
         }
+        late.catchUp();
         indexed.accept(next);
         upkeepNanos = Math.max(0, env.nanos() - beganNanos - searchedNanos);
         unfinishedSnapshot = true;
@@ -182,7 +196,7 @@ final class PartServer {
             loading.run();
             askForTurn();
         }
-        sessions.all().forEach(session -> session.sendIfPressing(load));
+        sendIfPressing();
     }
 
     /** Does a slice of the work that has had to wait. */
@@ -197,9 +211,9 @@ final class PartServer {
             }
         }
         settle(searching);
+        sendIfPressing();
         boolean unfinished = false;
         for (GatewaySession session : sessions.all()) {
-            session.sendIfPressing(load);
             unfinished |= session.hasDueParts(snapshot);
         }
         loading.run();
@@ -219,7 +233,7 @@ final class PartServer {
         }
         for (HostedRegion region : regions.values()) {
             if (region.isReady() && (region.id + ticks) % TICKS_PER_DEAR_REPORT == 0) {
-                region.index.dearest(DEAR_PARTS_REPORTED).stream()
+                region.withOrdersDone().dearest(DEAR_PARTS_REPORTED).stream()
                         .filter(cost -> loadOf(cost) >= LEAST_REPORTED_LOAD)
                         .forEach(cost ->
                                 sessions.of(cost.tag()).note(cost.tag(), PartialEntries.Kind.DEAR, loadOf(cost)));
@@ -232,23 +246,31 @@ final class PartServer {
         env.execute(() -> {});
     }
 
+    private void sendIfPressing() {
+        sessions.all().forEach(session -> session.sendIfPressing(load));
+        late.catchUp();
+    }
+
+    private long searchNanosPerTurn() {
+        return Math.max(LEAST_SEARCH_NANOS_PER_TURN, Math.min(MOST_SEARCH_NANOS_PER_TURN, upkeepNanos / UPKEEP_PER_SEARCH));
+    }
+
     private void startParts() {
+        int most = (int) (searchNanosPerTurn() * threads / NANOS_PER_START);
         for (GatewaySession session : sessions.all()) {
-            session.startParts(snapshot, 1 + STARTS_PER_TURN / sessions.all().size(), regions);
+            session.startParts(snapshot, 1 + most / sessions.all().size(), regions);
         }
     }
 
     /** Returns about how long searches took that used up what they were given. Shorter ones count as upkeep. */
-    private long settle(Crew.Shift shift) {
+    private long settle(Crew.Shift<HostedRegion> shift) {
         if (shift.size() == 0) {
             return 0;
         }
-        int working = shift.threads();
-        searchNanos = Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * working / shift.size());
+        int searchers = Math.max(1, shift.count(HostedRegion::hasQueries));
+        int working = Math.min(shift.threads(), searchers);
+        searchNanos = Math.max(LEAST_SEARCH_NANOS, searchNanosPerTurn() * working / searchers);
         shift.run();
-        for (GatewaySession session : sessions.all()) {
-            session.afterSettling();
-        }
         int unfinished = 0;
         for (HostedRegion region : regions.values()) {
             unfinished += region.hasWork() ? 1 : 0;
@@ -259,7 +281,7 @@ final class PartServer {
     private void shed() {
         List<QueryCost> costs = regions.values().stream()
                 .filter(HostedRegion::isReady)
-                .flatMap(region -> region.index.dearest(MOST_SHED_IN_A_REGION).stream())
+                .flatMap(region -> region.withOrdersDone().dearest(MOST_SHED_IN_A_REGION).stream())
                 .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
                 .toList();
         double total = regions.values().stream()
@@ -277,7 +299,7 @@ final class PartServer {
     private void shedLargest() {
         List<QueryCost> costs = regions.values().stream()
                 .filter(HostedRegion::isReady)
-                .flatMap(region -> region.index.largest(MOST_SHED_IN_A_REGION).stream())
+                .flatMap(region -> region.withOrdersDone().largest(MOST_SHED_IN_A_REGION).stream())
                 .sorted(Comparator.comparingLong(QueryCost::bytes).reversed())
                 .toList();
         long excessBytes = -sessions.room.spareBytes(false);

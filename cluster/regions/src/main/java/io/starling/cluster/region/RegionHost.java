@@ -34,7 +34,6 @@ public final class RegionHost implements Actor {
     private static final int HEAP_PARTS_FOR_WAITING_ROWS = 4;
 
     private final Env env;
-    private final Crew crew;
     private final FeedReader feeds;
     private final PartServer server;
     private final Chore ticking;
@@ -65,8 +64,7 @@ public final class RegionHost implements Actor {
         this.env = env;
         dataBudgetBytes = (long) (NodeMemory.DATA_SHARE * heapBytes);
         ticking = new Chore(env, REPORT_NANOS, this::tick);
-        crew = new Crew(env, threads);
-        server = new PartServer(env, regions, crew, heapBytes);
+        server = new PartServer(env, regions, threads, heapBytes);
         feeds = new FeedReader(env, heapBytes / HEAP_PARTS_FOR_WAITING_ROWS, this::onLost);
         regionGauge = env.meters().gauge("host_regions", "Regions on this node.");
         objectGauge = env.meters().gauge("host_objects", "Objects in this node's regions.");
@@ -209,7 +207,7 @@ public final class RegionHost implements Actor {
         HostReport.Builder report = HostReport.newBuilder().setMadeNanos(env.nanos());
         reportedWork = hasWork();
         if (reportedWork) {
-            report.setBusy(env.busy()).setCpu(crew.meanCpu());
+            report.setBusy(env.busy()).setCpu(server.crew.meanCpu());
         }
         long objects = 0;
         long parts = 0;

@@ -1,5 +1,6 @@
 package io.starling.cluster.region;
 
+import io.starling.cluster.parts.PartialEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
@@ -8,7 +9,6 @@ import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.feed.FeedReader;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.sim.World;
-import io.starling.index.results.PartialSink;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +22,7 @@ class CrewTest {
     private final List<String> heard = new ArrayList<>();
     private final List<HostedRegion> regions;
     private final Env env;
-    private Crew.Shift shift;
+    private Crew.Shift<HostedRegion> shift;
     private int cores = 4;
     private long nanos;
     private float busy;
@@ -62,12 +62,12 @@ class CrewTest {
         shift = newShift();
     }
 
-    private Crew.Shift newShift() {
-        return new Crew(env, 2).newShift(new Listener(), (region, sink) -> {
+    private Crew.Shift<HostedRegion> newShift() {
+        return new Crew(env, 2, this::hear).newShift(region -> region.id, (region, hand) -> {
             nanos += nanosPerRegion;
-            sink.partial(region.id, 3, 1.5, false, new byte[] {9, 8, 7, 6}, 1, 2);
-            sink.pieceEnded(region.id);
-            sink.partial(region.id, 4, 0, true, new byte[100_000], 0, 100_000);
+            hand.results.partial(region.id, 3, 1.5, false, new byte[] {9, 8, 7, 6}, 1, 2);
+            hand.results.pieceEnded(region.id);
+            hand.results.partial(region.id, 4, 0, true, new byte[100_000], 0, 100_000);
         });
     }
 
@@ -107,6 +107,27 @@ class CrewTest {
         }
     }
 
+    @Test
+    void aRegionThatWorksAloneGetsTheOtherThreadsAndTheirResultsKeepTheirPlace() {
+        Crew.Shift<HostedRegion> crowd = new Crew(env, 2, this::hear).newShift(region -> 0, (region, hand) -> {
+            assertThat(hand.threadsFor(1_000_000)).isEqualTo(1);
+            hand.results.putOff(1);
+            hand.share(4, hand.threadsFor(100_000_000), (job, thread, sink) -> {
+                nanos += 10;
+                sink.pieceEnded(job);
+            });
+            hand.results.putOff(3);
+            assertThat(hand.borrowedNanos()).isEqualTo(30);
+        });
+        crowd.add(regions.get(0));
+        crowd.run();
+
+        assertThat(threadsUsed).isEqualTo(4);
+        assertThat(heard)
+                .extracting(entry -> entry.substring(1, 5))
+                .containsExactly("1, P", "0, A", "1, A", "2, A", "3, A", "3, P");
+    }
+
     /** Returns how many threads the last round took. */
     private int rounds(int count, long eachRegionsNanos) {
         nanosPerRegion = eachRegionsNanos;
@@ -119,16 +140,12 @@ class CrewTest {
         return threadsUsed;
     }
 
-    private final class Listener implements PartialSink {
-        @Override
-        public void partial(long tag, int count, double meters, boolean complete, byte[] change, int at, int length) {
-            int hash = Arrays.hashCode(Arrays.copyOfRange(change, at, at + length));
-            heard.add(List.of(tag, count, meters, complete, hash).toString());
-        }
-
-        @Override
-        public void pieceEnded(long tag) {
-            heard.add(tag + " ended");
+    private void hear(Results.Parcel results) {
+        for (var entry = new PartialEntries.Reader().open(results.takeEntries()); entry.next(); ) {
+            int at = entry.changeOffset();
+            int hash = Arrays.hashCode(Arrays.copyOfRange(entry.bytes(), at, at + entry.changeLength()));
+            heard.add(List.of(entry.part(), entry.kind(), entry.count(), entry.measure(), hash)
+                    .toString());
         }
     }
 }

@@ -36,6 +36,11 @@ class FrameSenderTest implements FrameSender.Parts {
                 frames.entries.add(id, PartialEntries.Kind.DEAR, 1);
             }
             frames.send(1);
+            frames.merge();
+            while (frames.mayCatchUp()) {
+                frames.writeLate();
+                frames.postLate();
+            }
             if (turn == 15) {
                 assertThat(frames.isLate()).isTrue();
             }
