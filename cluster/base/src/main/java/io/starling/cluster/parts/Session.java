@@ -68,11 +68,6 @@ public final class Session {
         return !waiting.isEmpty();
     }
 
-    /** How long the first message has waited for room, or 0. */
-    public long waitedNanos() {
-        return waiting.isEmpty() ? 0 : env.nanos() - waiting.getFirst().nanos;
-    }
-
     public void send(RegionMessage.Builder message) {
         RegionMessage built = message.setNumber(++numbered).build();
         waiting.add(new Kept(built, env.nanos()));

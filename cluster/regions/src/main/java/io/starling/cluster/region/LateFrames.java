@@ -15,7 +15,8 @@ final class LateFrames {
     /** Sends what has waited, as far as there is room. All parts have settled the present snapshot. */
     void catchUp() {
         for (GatewaySession session : sessions.all()) {
-            if (session.frame.hasUnmerged()) {
+            session.frame.postUnmerged();
+            if (session.frame.mustMerge()) {
                 merging.add(session.frame);
             }
         }

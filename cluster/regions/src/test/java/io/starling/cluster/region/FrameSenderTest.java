@@ -36,7 +36,10 @@ class FrameSenderTest implements FrameSender.Parts {
                 frames.entries.add(id, PartialEntries.Kind.DEAR, 1);
             }
             frames.send(1);
-            frames.merge();
+            frames.postUnmerged();
+            if (frames.mustMerge()) {
+ frames.merge();
+}
             while (frames.mayCatchUp()) {
                 frames.writeLate();
                 frames.postLate();
