@@ -1,10 +1,10 @@
 package io.starling.index;
 
-import io.starling.index.results.Helpers;
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
 import io.starling.index.queries.RegionQuery;
+import io.starling.index.results.Helpers;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Allowance;
 import io.starling.index.store.Room;

@@ -1,6 +1,5 @@
 package io.starling.index;
 
-import io.starling.index.results.Helpers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.ChangeReader;
@@ -8,6 +7,7 @@ import io.starling.api.Members;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.index.results.Helpers;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Room;
 import io.starling.model.geo.Box;

@@ -1,11 +1,11 @@
 package io.starling.index;
 
-import io.starling.index.results.Helpers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.index.results.Helpers;
 import io.starling.index.selections.Grids;
 import io.starling.index.store.Room;
 import io.starling.model.SpacePrefix;

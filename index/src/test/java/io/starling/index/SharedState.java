@@ -16,7 +16,16 @@ import java.util.Set;
 final class SharedState {
     /** A desk's own things, the queries and their rows, and those that are made for several threads. */
     private static final Set<String> UNSHARED = Set.of(
-            "Allowance", "Desks", "Desk", "Settlement", "Effort", "NearestQuery", "AreaQuery", "QueryRows", "Tickets", "Pile");
+            "Allowance",
+            "Desks",
+            "Desk",
+            "Settlement",
+            "Effort",
+            "NearestQuery",
+            "AreaQuery",
+            "QueryRows",
+            "Tickets",
+            "Pile");
 
     private static final Set<String> UNSHARED_FIELDS = Set.of("Matcher.held");
 

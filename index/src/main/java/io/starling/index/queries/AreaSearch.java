@@ -1,6 +1,5 @@
 package io.starling.index.queries;
 
-import io.starling.index.queries.Start.Outcome;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Grid;
@@ -9,6 +8,7 @@ import io.starling.index.labels.LabelFetcher;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.AreaQuery.Unjudged;
+import io.starling.index.queries.Start.Outcome;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,8 +1,8 @@
 package io.starling.index.queries;
 
-import io.starling.index.matching.Takers;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.matching.Hits;
+import io.starling.index.matching.Takers;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;

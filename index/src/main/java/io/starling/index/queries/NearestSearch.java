@@ -35,7 +35,7 @@ final class NearestSearch {
     NearestSearch(Settlement settlement, Cells cells, Errands errands) {
         this.settlement = settlement;
         this.cells = cells;
- this.errands = errands;
+        this.errands = errands;
         fleet = settlement.fleet;
         ranking = settlement.ranking;
         leaves = new NearestLeaves(cells);

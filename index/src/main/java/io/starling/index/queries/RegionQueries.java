@@ -1,13 +1,10 @@
 package io.starling.index.queries;
 
-import io.starling.index.results.Helpers;
-import java.util.ArrayList;
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
+import io.starling.index.results.Helpers;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Room;
 import io.starling.model.Includes;
@@ -17,6 +14,9 @@ import io.starling.roads.Metric;
 import io.starling.roads.RoadMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;

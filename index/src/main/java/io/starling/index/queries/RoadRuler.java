@@ -93,8 +93,8 @@ final class RoadRuler {
 
     private void charge(long bytes) {
         synchronized (room) { // The trees of one region may grow on several threads.
- room.charge(bytes - chargedBytes);
-}
+            room.charge(bytes - chargedBytes);
+        }
         chargedBytes = bytes;
     }
 }

@@ -1,6 +1,5 @@
 package io.starling.cluster.region;
 
-import java.util.function.Predicate;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
 import io.starling.index.results.Helpers;
@@ -14,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**

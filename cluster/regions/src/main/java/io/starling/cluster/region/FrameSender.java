@@ -1,7 +1,5 @@
 package io.starling.cluster.region;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.parts.Session;
@@ -13,16 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The frames from a host to one gateway. Those for which the session has no room wait, and are merged if that lasts. */
+/** The frames from a host to one gateway. One for which the session has no room is merged with those after it. */
 final class FrameSender {
     private static final int MESSAGE_BYTES = 1 << 20;
     /** So small that even a gateway behind a full link keeps hearing from the host. */
     private static final int LATE_MESSAGE_BYTES = 32 << 10;
     /** Merging gains nothing until about an entry for each part waits, so less than that only queues. */
     private static final long QUEUED_BYTES_PER_PART = 100;
-
-    /** Nor does it gain until objects have reported twice. So frames wait as they are while they may still be fresh. */
-    private static final long UNMERGED_MICROS = TimeUnit.MILLISECONDS.toMicros(400);
 
     /** About a millisecond's work. */
     private static final int LATE_BYTES_AT_ONCE = 256 << 10;
@@ -53,12 +48,8 @@ final class FrameSender {
     private final PartialEntries.Writer lateEntries = new PartialEntries.Writer();
     private final List<EntryBatch> batches = new ArrayList<>();
 
-    /** The batches that have been set aside, and are not merged. An empty one ends a frame. */
-    private final ArrayDeque<EntryBatch> unmerged = new ArrayDeque<>();
-
-    private long unmergedBytes;
-
-    /** Merged frames that are about to leave. */
+    // Those that have been set aside and are not merged yet, and the merged ones that are ready to leave.
+    private final List<EntryBatch> unmerged = new ArrayList<>();
     private final List<PartialFrame.Builder> written = new ArrayList<>();
 
     private final LongLinkedOpenHashSet closedRegions = new LongLinkedOpenHashSet();
@@ -100,7 +91,7 @@ final class FrameSender {
 
     /** What it keeps for the gateway. */
     long bytes() {
-        return session.unheardBytes() + unmergedBytes + late.bytes();
+        return session.unheardBytes() + late.bytes();
     }
 
     void reuseIfHeard() {
@@ -134,45 +125,31 @@ final class FrameSender {
             post(false);
         } else {
             setAside();
-            endFrameAside();
         }
     }
 
-    /** Sends the frames that wait as they are, as far as there is room. All parts have settled the present snapshot. */
-    void postUnmerged() {
-        session.flush();
-        while (late.isEmpty() && !unmerged.isEmpty() && hasRoom()) {
-            endFrameAside();
-            postOldest();
-        }
-    }
-
-    boolean mustMerge() {
-        return !unmerged.isEmpty()
-                && (!late.isEmpty()
-                        || snapshot - unmerged.getFirst().getSnapshot() > UNMERGED_MICROS
-                        || session.unheardBytes() + unmergedBytes > windowBytes);
+    boolean hasUnmerged() {
+        return !unmerged.isEmpty();
     }
 
     /** Like {@link #writeLate}, it may run on another thread while the host's own waits. */
     void merge() {
         unmerged.forEach(batch -> late.add(batch.getSnapshot(), batch.getEntries()));
         unmerged.clear();
-        unmergedBytes = 0;
     }
 
     /**
      * Returns whether some of what was merged can leave now, through {@link #writeLate} and {@link #postLate}. All parts
-     * have settled the present snapshot, and nothing {@link #mustMerge}.
+     * have settled the present snapshot, and nothing is unmerged.
      */
     boolean mayCatchUp() {
+        session.flush();
         if (late.isEmpty() || !hasRoom()) {
             return false;
         }
         if (!late.hasSealed() && !late.sealToAnchor()) {
             parts.onFrameEnding();
             setAside();
-            endFrameAside();
             merge();
             late.seal();
         }
@@ -207,7 +184,7 @@ final class FrameSender {
     }
 
     private boolean hasSetAside() {
-        return !late.isEmpty() || !unmerged.isEmpty();
+        return !late.isEmpty() || hasUnmerged();
     }
 
     private boolean mayPost() {
@@ -222,42 +199,9 @@ final class FrameSender {
 
     private void setAside() {
         endBatch();
-        for (EntryBatch batch : batches) {
-            unmerged.add(batch);
-            unmergedBytes += batch.getEntries().size();
-        }
+        unmerged.addAll(batches);
         batches.clear();
-    }
-
-    /** All parts have settled the present snapshot. */
-    private void endFrameAside() {
-        EntryBatch last = unmerged.peekLast();
-        if (last == null || !last.getEntries().isEmpty() || last.getSnapshot() != snapshot) {
-            unmerged.add(EntryBatch.newBuilder().setSnapshot(snapshot).build());
-        }
-    }
-
-    private void postOldest() {
-        PartialFrame.Builder frame = PartialFrame.newBuilder().setLate(true);
-        int bytes = 0;
-        EntryBatch batch = unmerged.removeFirst();
-        for (; !batch.getEntries().isEmpty(); batch = unmerged.removeFirst()) {
-            frame.setSnapshot(batch.getSnapshot()).addBatches(batch);
-            unmergedBytes -= batch.getEntries().size();
-            bytes += batch.getEntries().size();
-            if (bytes >= MESSAGE_BYTES) {
-                post(frame.setContinued(true));
-                frame = PartialFrame.newBuilder().setLate(true);
-                bytes = 0;
-            }
-        }
-        if (unmerged.isEmpty() && batch.getSnapshot() == snapshot) {
-            parts.onFrameEnding();
-            endBatch();
-            frame.addAllBatches(batches);
-            batches.clear();
-        }
-        post(frame.setSnapshot(batch.getSnapshot()));
+        unmerged.add(EntryBatch.newBuilder().setSnapshot(snapshot).build());
     }
 
     private void post(boolean continued) {

@@ -1,11 +1,11 @@
 package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.parts.Install;
 import io.starling.cluster.parts.PartCensus;
 import io.starling.cluster.parts.PartIds;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.parts.PartialEntries.Kind;
 import io.starling.cluster.parts.Session;
 import io.starling.cluster.wire.Orders;
@@ -187,9 +187,8 @@ final class GatewaySession implements FrameSender.Parts {
     }
 
     void onRegionClosed(HostedRegion region) {
-        List<HostedPart> lost = parts.values().stream()
-                .filter(part -> part.runsIn(region))
-                .toList();
+        List<HostedPart> lost =
+                parts.values().stream().filter(part -> part.runsIn(region)).toList();
         if (!lost.isEmpty()) {
             lost.forEach(part -> end(part.id));
             frame.onRegionClosed(region.id);

@@ -1,12 +1,12 @@
 package io.starling.cluster.region;
 
-import io.starling.roads.RoadMap;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.cluster.parts.Install;
+import io.starling.roads.RoadMap;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package io.starling.cluster.region;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RoadMaps;
 import io.starling.cluster.feed.RegionFeed;
@@ -13,6 +10,9 @@ import io.starling.cluster.wire.RegionReport;
 import io.starling.index.RegionIndex;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 

@@ -15,8 +15,7 @@ final class LateFrames {
     /** Sends what has waited, as far as there is room. All parts have settled the present snapshot. */
     void catchUp() {
         for (GatewaySession session : sessions.all()) {
-            session.frame.postUnmerged();
-            if (session.frame.mustMerge()) {
+            if (session.frame.hasUnmerged()) {
                 merging.add(session.frame);
             }
         }

@@ -1,6 +1,5 @@
 package io.starling.cluster.region;
 
-import java.util.function.ToDoubleFunction;
 import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.cuts.Strain;
 import io.starling.cluster.env.Address;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -252,7 +252,8 @@ final class PartServer {
     }
 
     private long searchNanosPerTurn() {
-        return Math.max(LEAST_SEARCH_NANOS_PER_TURN, Math.min(MOST_SEARCH_NANOS_PER_TURN, upkeepNanos / UPKEEP_PER_SEARCH));
+        return Math.max(
+                LEAST_SEARCH_NANOS_PER_TURN, Math.min(MOST_SEARCH_NANOS_PER_TURN, upkeepNanos / UPKEEP_PER_SEARCH));
     }
 
     private void startParts() {

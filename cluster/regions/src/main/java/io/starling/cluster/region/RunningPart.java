@@ -1,13 +1,13 @@
 package io.starling.cluster.region;
 
-import io.starling.roads.RoadMap;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Query;
 import io.starling.cluster.parts.Install;
 import io.starling.index.RegionIndex;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
+import io.starling.roads.RoadMap;
+import org.jspecify.annotations.Nullable;
 
 /** A part's query in one region's index. The host only leaves orders for it, which the region's thread carries out. */
 final class RunningPart {
@@ -54,7 +54,9 @@ final class RunningPart {
         Query.Builder query = parse(install, bytes);
         if (query.hasNearest()) {
             query.getNearestBuilder().setLon(Degrees.fromE7(install.lonE7)).setLat(Degrees.fromE7(install.latE7));
-            return map == null ? index.watch(query.build(), install.reachMeters, true, tag) : index.watch(query.build(), map, install.reachMeters, tag);
+            return map == null
+                    ? index.watch(query.build(), install.reachMeters, true, tag)
+                    : index.watch(query.build(), map, install.reachMeters, tag);
         }
         int handle = install.polygons(bytes).isEmpty()
                 ? index.watch(query.build(), Double.POSITIVE_INFINITY, install.moves, tag)

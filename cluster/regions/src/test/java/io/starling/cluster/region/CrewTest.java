@@ -1,6 +1,5 @@
 package io.starling.cluster.region;
 
-import io.starling.cluster.parts.PartialEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
@@ -8,6 +7,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.feed.FeedReader;
 import io.starling.cluster.memory.QueryRoom;
+import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.sim.World;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;

@@ -36,10 +36,7 @@ class FrameSenderTest implements FrameSender.Parts {
                 frames.entries.add(id, PartialEntries.Kind.DEAR, 1);
             }
             frames.send(1);
-            frames.postUnmerged();
-            if (frames.mustMerge()) {
- frames.merge();
-}
+            frames.merge();
             while (frames.mayCatchUp()) {
                 frames.writeLate();
                 frames.postLate();
