@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Cores;
+import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.HostLag;
@@ -18,11 +19,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
- * So rounds are longer where there are many hosts, gateways or ledger nodes, and while most hosts have little time to spare.
+ * So rounds are longer where there are many hosts, or a node has many packets in each, and while most hosts have little time to spare.
  */
 final class Pace {
     /** On five nodes at 2M reports a second, 6 would take 4 ms off every wait for half a core more. See journal 600. */
@@ -33,8 +36,11 @@ final class Pace {
 
     private static final double GROWTH_WITH_HOSTS = 2.0 / 3;
 
-    /** Each gateway and each ledger node has messages for most other nodes in every round. */
-    private static final double MILLIS_PER_CENTRAL_ROLE = 0.5;
+    /** A packet takes about 75 µs with its wake-up, so those of a round leave the busiest node most of a thread's time. */
+    private static final double MILLIS_PER_PACKET = 0.125;
+
+    /** A ledger node gets each cut, and tells the leader a few times what it has stored. */
+    private static final int PACKETS_OF_A_KEEPER_AND_THE_LEADER = 4;
 
     /** Where hosts share a core, each must have its turn in every round, with time to spare. */
     private static final long MILLIS_PER_HOST_OF_CORE = 3;
@@ -98,9 +104,27 @@ final class Pace {
         int cores = Cores.of(nodes);
         long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
         long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
-        long forRoles = (long) (MILLIS_PER_CENTRAL_ROLE
-                * (configuration.gateways().size() + configuration.keepers().size()));
+        long forRoles = (long) (MILLIS_PER_PACKET * mostPackets(configuration));
         return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, Math.max(forHosts, forRoles)));
+    }
+
+    /** Those of one round, in and out, at the node that has the most. Gateways talk to hosts and ledger nodes. */
+    private static int mostPackets(Configuration configuration) {
+        int gateways = configuration.gateways().size();
+        int keepers = configuration.keepers().size();
+        Set<String> owners = configuration.regions().stream()
+                .map(region -> region.getRegion().getOwner().getNode())
+                .collect(Collectors.toSet());
+        int hosts = Math.min(owners.size(), Relays.GROUPS_PER_CENTRAL_NODE * (gateways + keepers));
+        int most = 2 * gateways + PACKETS_OF_A_KEEPER_AND_THE_LEADER * keepers;
+        for (NodeRecord node : configuration.members()) {
+            String name = Configuration.name(node);
+            int peers = (Configuration.isGateway(node) ? hosts + keepers : 0)
+                    + (configuration.keepers().contains(name) ? gateways : 0)
+                    + (owners.contains(name) ? gateways : 0);
+            most = Math.max(most, 2 * peers);
+        }
+        return most;
     }
 
     /** The report of the latest box's quickest host, by which writes are paced. */

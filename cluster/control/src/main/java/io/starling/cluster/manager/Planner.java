@@ -150,7 +150,7 @@ final class Planner {
         gateways.plan(change, situation);
         replicas.plan(change, news, membership.links(), situation);
         views.relays().plan(change, situation);
-        regions.plan(change, views.relays(), pace.lateness(), nowNanos);
+        regions.plan(change, views.relays(), pace.lateness(), situation);
         outage.review(change, regions.round);
         maps.plan(change, news.getSnapshot(), nowNanos);
         advice.addAllVoters(voters.wanted(situation));

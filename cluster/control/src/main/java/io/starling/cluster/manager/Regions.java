@@ -4,8 +4,10 @@ import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Cores;
+import io.starling.cluster.manager.roles.Overlap;
 import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.manager.roles.Situation;
 import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
@@ -32,9 +34,6 @@ import java.util.stream.Stream;
 
 /** Tells placement who the hosts are, and keeps what its last round found. */
 final class Regions {
-    /** Below this, a host's part would not be worth its messages. */
-    private static final double LEAST_CAPACITY = 0.25;
-
     /** About what a node's copies cost, beside its regions. */
     private static final double LEDGER_PER_REGIONS = 0.6;
 
@@ -51,6 +50,7 @@ final class Regions {
     private final Configuration configuration;
     private final Roll roll;
     private final Placement placement;
+    private final Overlap overlap;
     private boolean twins = true;
 
     /** The members that the last round left out, since they were catching up. */
@@ -63,9 +63,10 @@ final class Regions {
         this.configuration = configuration;
         this.roll = roll;
         placement = new Placement(nowNanos);
+        overlap = new Overlap(configuration, roll);
     }
 
-    void plan(Reconfiguration.Builder change, Relays relays, Lateness lateness, long nowNanos) {
+    void plan(Reconfiguration.Builder change, Relays relays, Lateness lateness, Situation situation) {
         placement.onLateness(lateness);
         twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
         placement.allowTwins(twins);
@@ -74,9 +75,9 @@ final class Regions {
         round = placement.plan(
                 configuration.regions(),
                 configuration.lastRegion(),
-                hosts(relays),
+                hosts(relays, situation),
                 configuration.keepers().size(),
-                nowNanos);
+                situation.nowNanos());
         change.mergeFrom(round.edits());
         leftOut = configuration.members().stream()
                 .filter(NodeRecord::getCatchingUp)
@@ -123,19 +124,12 @@ final class Regions {
                 .orElse(RegionReport.getDefaultInstance());
     }
 
-    /** The more hosts have no other duty, the less is left to those that do: nothing, once the others are 1.5 times as many. */
-    private List<Host> hosts(Relays relays) {
+    private List<Host> hosts(Relays relays, Situation situation) {
         List<NodeRecord> able = configuration.members().stream()
                 .filter(node -> node.getHosts() > 0)
                 .toList();
         Predicate<NodeRecord> central = node -> Relays.isCentral(node, configuration);
-        double centralHosts =
-                able.stream().filter(central).mapToInt(NodeRecord::getHosts).sum();
-        double freeHosts = able.stream()
-                .filter(central.negate().and(Spread::isFit))
-                .mapToInt(NodeRecord::getHosts)
-                .sum();
-        double left = 1 - freeHosts / Math.max(1, 2 * centralHosts);
+        double left = overlap.review(able, situation);
         boolean zoned = Spread.count(able, NodeRecord::getZone) > 1;
         Map<String, Long> keepers = configuration.membersAmong(configuration.keepers()).stream()
                 .collect(Collectors.groupingBy(NodeRecord::getZone, Collectors.counting()));
@@ -153,7 +147,7 @@ final class Regions {
                     zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
                     new Host.Cores(ownerOfCores.apply(node), node.getMachineCores()),
                     node.getEager(),
-                    !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left * leftByCopies(node, keepers),
+                    !central.test(node) ? 1 : left * leftByCopies(node, keepers),
                     roomBytes,
                     roll.of(node).map(contact -> contact.memory().marginBytes()).orElse(0L),
                     slow ? NodeRecord.Drain.BRIEF : node.getDrain(),

@@ -21,10 +21,13 @@ public final class Gateways {
     private static final Logger LOG = LoggerFactory.getLogger(Gateways.class);
 
     static final int LEAST = 8;
+    private static final double SHARE = 1.0 / 3;
     /** Of its busiest actor for queries. */
     private static final double MOST_BUSY = 0.45;
 
-    private static final double MOST_WRITES_PER_SECOND = 500_000;
+    /** For every two cores, which is one thread for regions. */
+    private static final double MOST_WRITES_PER_SECOND = 450_000;
+
     /** A gateway that is no longer listed stands by once it has had no client for this long. */
     private static final long UNUSED_NANOS = SECONDS.toNanos(10);
 
@@ -38,7 +41,7 @@ public final class Gateways {
     public Gateways(Configuration configuration, Roll roll, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
-        headcount = new Headcount(configuration, LEAST, nowNanos);
+        headcount = new Headcount(configuration, LEAST, SHARE, nowNanos);
         needed = Math.max(LEAST, listed().size());
         count = needed;
     }
@@ -91,7 +94,7 @@ public final class Gateways {
             return pinned;
         }
         needed = headcount.review(needed, 1, listed(), fit, this::load, situation);
-        count = headcount.widen(needed, listed(), fit, situation);
+        count = headcount.widen(needed, 1, listed(), fit, situation);
         return Spread.pick(
                 fit.isEmpty() ? able : fit,
                 seats(),
@@ -120,7 +123,7 @@ public final class Gateways {
                 Headcount.ofFull(Shortages.hasFullLink(beat)),
                 Math.max(
                         beat.getVitals().getGateway().getBusy() / MOST_BUSY,
-                        beat.getWrites().getPerSecond() / MOST_WRITES_PER_SECOND));
+                        beat.getWrites().getPerSecond() / (MOST_WRITES_PER_SECOND * Math.max(1, node.getHosts()))));
     }
 
     private boolean mayStandBy(NodeRecord node, boolean enoughOthers, long nowNanos) {

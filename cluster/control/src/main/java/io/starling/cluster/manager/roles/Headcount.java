@@ -2,6 +2,7 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Collection;
@@ -9,11 +10,13 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * How many nodes should be gateways, or keep copies. Each of them costs every cut more messages, so their number follows
- * the load and the size of the nodes, and not that of the cluster. Under enough load, equal nodes all have every role.
+ * How many nodes should be gateways, or keep copies. Each of them costs every cut more messages. So a role has its share of
+ * the large machines ahead of any load, and beyond that follows the load. Under enough, equal nodes all have every role.
  */
 final class Headcount {
-    private static final double SHRINK_BELOW = 0.25;
+    /** The load that those which stay may be left with. */
+    private static final double SHRINK_TO = 0.5;
+
     private static final int SMOOTHING_ROUNDS = 12;
     /** Nodes take this long to get their share and compile their code, so a shorter excess says nothing. */
     private static final long GROW_NANOS = SECONDS.toNanos(12);
@@ -28,8 +31,15 @@ final class Headcount {
     /** As in the default of {@code --hosts}. */
     private static final int CORES_PER_HOST = 2;
 
+    /**
+     * Each holder of a role has messages for most other nodes in every round. So many pairs cost less than it would to load a few
+     * machines unevenly.
+     */
+    private static final int CHEAP_PAIRS = 100;
+
     private final Configuration configuration;
     private final int least;
+    private final double share;
     private double load;
     private long resizedNanos;
     /** For how long the load has been above 1. Time at twice that counts four times. */
@@ -37,9 +47,11 @@ final class Headcount {
 
     private long reviewedNanos;
 
-    Headcount(Configuration configuration, int least, long nowNanos) {
+    /** @param share the role's part of a cluster's usual work */
+    Headcount(Configuration configuration, int least, double share, long nowNanos) {
         this.configuration = configuration;
         this.least = least;
+        this.share = share;
         resizedNanos = nowNanos;
         reviewedNanos = nowNanos;
     }
@@ -67,11 +79,11 @@ final class Headcount {
                 load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
         reviewedNanos = nowNanos;
         if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
-            int wanted = (int) Math.ceil(widen(next, holders, able, situation) * Math.max(1.5, load) / step);
+            int wanted = (int) Math.ceil(widen(next, step, holders, able, situation) * Math.max(1.5, load) / step);
             next = Math.max(next, Math.min(wanted, most / step) * step);
         } else if (situation.calm() && next > most && load * next < most) {
             next = most; // Small nodes have joined after the large ones.
-        } else if (load < SHRINK_BELOW && nowNanos - resizedNanos > SHRINK_NANOS) {
+        } else if (load * next < SHRINK_TO * (next - step) && nowNanos - resizedNanos > SHRINK_NANOS) {
             next = Math.max(least, (next - 1) / step * step);
         }
         resizedNanos = next == Math.max(least, count) ? resizedNanos : nowNanos;
@@ -82,7 +94,7 @@ final class Headcount {
      * Returns the number that there should be. Where all nodes have threads and cores for more messages, a role spreads
      * further before any load asks for it. To spread it later takes capacity just when there is none.
      */
-    int widen(int count, List<NodeRecord> holders, Collection<NodeRecord> able, Situation situation) {
+    int widen(int count, int step, List<NodeRecord> holders, Collection<NodeRecord> able, Situation situation) {
         int threads = configuration.members().stream()
                 .mapToInt(NodeRecord::getHosts)
                 .filter(hosts -> hosts > 0)
@@ -91,7 +103,19 @@ final class Headcount {
         List<NodeRecord> nodes = configuration.recentMembers();
         long coresEach = Cores.of(nodes) / Math.max(1, Cores.hostsAmong(nodes));
         int wide = (int) Math.min(least * Math.min(threads, coresEach / CORES_PER_HOST), able.size());
+        if (configuration.level() >= Level.SEVEN) {
+            // A lost node is not replaced, nor is a holder let go, while that would be undone at its return.
+            int held = Math.max(shareOf(configuration.members(), step), Math.min(holders.size(), shareOf(nodes, step)));
+            wide = Math.min(wide, held);
+        }
         return Math.max(count, situation.calm() ? wide : Math.min(wide, holders.size()));
+    }
+
+    private int shareOf(Collection<NodeRecord> nodes, int step) {
+        long size = Cores.hostsAmong(nodes.stream()
+                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
+                .toList());
+        return (int) Math.max(Math.round(share * (double) size / step) * step, CHEAP_PAIRS / Math.max(1, size));
     }
 
     /** The load of a node whose link or disk is full. Nothing tells by how much, nor how near it is before that. */

@@ -21,10 +21,12 @@ final class LedgerNodes {
     /** Two in each of three zones. */
     private static final int LEAST = 6;
 
+    private static final double SHARE = 1.0 / 4;
+
     /** Much of a ledger thread's time goes on messages, of which more nodes make no fewer. */
     private static final double MOST_BUSY = 0.7;
-    /** A node under more load wakes more threads, and seems little busier. These rows take a quarter of a gigabit link. */
-    private static final double MOST_ROWS_PER_SECOND = 2_500_000;
+    /** A node under more load wakes more threads, and seems little busier. This is for every two cores. */
+    private static final double MOST_ROWS_PER_SECOND = 1_500_000;
     /** Of a node's memory for data, which its regions need too. */
     private static final double MOST_FULL = 0.5;
 
@@ -39,7 +41,7 @@ final class LedgerNodes {
     LedgerNodes(Configuration configuration, Roll roll, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
-        headcount = new Headcount(configuration, LEAST, nowNanos);
+        headcount = new Headcount(configuration, LEAST, SHARE, nowNanos);
         chosen = Set.copyOf(configuration.keepers());
     }
 
@@ -80,7 +82,7 @@ final class LedgerNodes {
         if (needed != configuration.ledgerNodes()) {
             change.setLedgerNodes(needed);
         }
-        int count = Math.min(Shards.COUNT, headcount.widen(needed, holders, able, situation));
+        int count = Math.min(Shards.COUNT, headcount.widen(needed, step, holders, able, situation));
         Set<String> newGateways = Set.copyOf(Spread.names(
                 change.getJoinedList().stream().filter(Configuration::isGateway).toList()));
         List<NodeRecord> nodes = Spread.pick(
@@ -137,7 +139,7 @@ final class LedgerNodes {
     private double load(NodeRecord node, double rowsPerSecond) {
         return roll.of(node)
                 .map(contact -> DoubleStream.of(
-                                rowsPerSecond / MOST_ROWS_PER_SECOND,
+                                rowsPerSecond / (MOST_ROWS_PER_SECOND * Math.max(1, node.getHosts())),
                                 contact.beat().getLedger().getBusy() / MOST_BUSY,
                                 contact.memory().ledgerShare() / MOST_FULL,
                                 Headcount.ofFull(contact.beat().getLedger().getDiskSaturated()

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * first, even if it has another role.
  */
 public final class Relays {
-    private static final int GROUPS_PER_CENTRAL_NODE = 2;
+    public static final int GROUPS_PER_CENTRAL_NODE = 2;
     /** For fewer nodes, a relay saves less than its two hops cost. */
     private static final int LEAST_GROUP = 4;
 
