@@ -16,7 +16,9 @@ By calculation, tighter sums in the cut alone would have reached 180 ms. A longe
 At 350 ms three did. In the fourth, one node was that far from two near ones, and refused as a slow gateway should.
 
 **Cost.** Results at such distances are stale, and are marked so. An outage must last three round trips longer before it prolongs claims, and a gateway that reaches most nodes but no leader waits five round trips longer before it refuses.
-A gateway pings 25 members at most, so from 50 nodes on it has no proof of its own, and the old limit stays.
+
+**From 50 nodes on** the old limit stayed at first, since a gateway pings 25 members at most. To ping a true majority would cost 50,000 messages a second among 1,000, and a busy leader would set that off too.
+A sample is no proof. So a far gateway also pings the leader's manager every 50 ms, which takes the age of its own majority off the ping's time. That proof is two round trips and half a poll's period old, and waits for no commit.
 
 **Tests.** `ThreeVotersTest.theyTakeWritesAcrossLongRoundTrips` was expected to fail. In `LongLinksTest`, three cases failed without the second fix, and six without the third.
-It also shows the limit: 49 nodes serve at 260 ms, and 50 are expected to fail.
+Its case of 50 nodes at 260 ms was expected to fail until the leader was asked too.

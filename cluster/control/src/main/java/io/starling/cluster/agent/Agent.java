@@ -213,7 +213,7 @@ public final class Agent implements Actor {
             case SEEK -> leadership.onSeek(from);
             case LEADER -> urgent |= leadership.onHint(from.node(), body.getLeader());
             case PING -> reach.onPing(from, body);
-            case PONG -> reach.onPong(from.node(), body);
+            case PONG -> reach.onPong(from, body);
             case ASK_TIES -> founding.onQuestion(from, body.getAskTies());
             case TIES -> founding.onAnswer(from.node(), body.getTies());
             case FOREIGN -> warnOf(from.node(), body.getForeign());
@@ -266,7 +266,7 @@ public final class Agent implements Actor {
             env.level().raiseTo(next.getLevel());
         }
         poll = next.toBuilder().clearView().build();
-        reach.onPoll(next);
+        reach.onPoll(from, next);
         admin.onPoll(next);
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());

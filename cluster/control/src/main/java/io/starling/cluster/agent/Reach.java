@@ -33,10 +33,13 @@ import java.util.TreeMap;
 /**
  * Tells a gateway when its own links cut it off: it does not reach most members, or two copies of some shard, though the
  * leader does. It asks the other nodes' agents, so a ledger or a host that is merely late does not count. Over long
- * links their answers also back its {@link Lease}.
+ * links their answers also back its {@link Lease}. They are no majority of a large cluster, so it asks the leader too.
  */
 final class Reach {
     private static final long PING_NANOS = MILLISECONDS.toNanos(150);
+
+    /** The leader's proof is two trips old when it arrives, which leaves little of a lease. */
+    private static final long ASK_NANOS = MILLISECONDS.toNanos(50);
 
     /** Pings are counted, and not time, so that a pause of this node loses nobody. */
     private static final int MOST_UNANSWERED = 4;
@@ -50,6 +53,9 @@ final class Reach {
     private Optional<Distance> distance = Optional.empty();
     private String told = "";
     private String toldOfHosts = "";
+    private String leader = "";
+    private boolean asking;
+    private OptionalLong provedNanos = OptionalLong.empty();
     private long polledNanos;
     private boolean standsBy;
 
@@ -96,12 +102,16 @@ final class Reach {
         standsBy = !view.getStandby().isEmpty();
     }
 
-    void onPoll(Poll poll) {
+    void onPoll(String from, Poll poll) {
         if (poll.getWitnessAgesCount() == 0 && !standsBy) {
             return; // A gateway that was removed rejoins with the links that it had.
         }
         polledNanos = env.nanos();
         distance = poll.hasDistance() ? Optional.of(poll.getDistance()) : Optional.empty();
+        leader = from;
+        if (!asking) {
+            askLeader();
+        }
         Map<String, Long> ages = new HashMap<>(poll.getKeeperAgesMap());
         ages.putAll(poll.getWitnessAgesMap());
         peers.keySet().retainAll(ages.keySet());
@@ -120,18 +130,31 @@ final class Reach {
         send(from.node(), ping.hasPingedNanos() ? pong.setPingedNanos(ping.getPingedNanos()) : pong);
     }
 
-    void onPong(String from, MemberMessage pong) {
-        Peer peer = peers.get(from);
-        if (peer != null) {
+    void onPong(Address from, MemberMessage pong) {
+        Peer peer = peers.get(from.node());
+        if (from.slot() == Address.MANAGER) {
+            prove(pong.getPingedNanos());
+        } else if (peer != null) {
             peer.unanswered = 0;
             if (pong.hasPingedNanos()) {
                 peer.answeredNanos = OptionalLong.of(pong.getPingedNanos());
-                distance.ifPresent(this::proveMajority);
+                distance.ifPresent(this::proveByWitnesses);
             }
         }
     }
 
-    private void proveMajority(Distance far) {
+    private void askLeader() {
+        asking = distance.isPresent();
+        if (asking) {
+            var ping = MemberMessage.newBuilder().setPing(true).setPingedNanos(env.nanos());
+            env.send(
+                    new Address(leader, Address.MANAGER),
+                    Envelope.newBuilder().setMember(ping).build());
+            env.schedule(ASK_NANOS, this::askLeader);
+        }
+    }
+
+    private void proveByWitnesses(Distance far) {
         long now = env.nanos();
         witnesses.stream()
                 .flatMapToLong(peer -> peer.answeredNanos.stream())
@@ -140,11 +163,19 @@ final class Reach {
                 .sorted()
                 .skip(far.getMajority() - 1)
                 .findFirst()
-                .ifPresent(ageNanos -> {
-                    var own = OwnMajority.newBuilder().setNanos(now - ageNanos).setTripNanos(far.getTripNanos());
-                    tell(Address.WRITES, Report.newBuilder().setOwnMajority(own));
-                    tell(Address.QUERIES, Report.newBuilder().setOwnMajority(own));
-                });
+                .ifPresent(ageNanos -> prove(now - ageNanos));
+    }
+
+    /** Takes a time at which most members were in touch. */
+    private void prove(long nanos) {
+        if (distance.isPresent()
+                && env.nanos() - nanos >= 0
+                && (provedNanos.isEmpty() || nanos - provedNanos.getAsLong() > 0)) {
+            provedNanos = OptionalLong.of(nanos);
+            var own = OwnMajority.newBuilder().setNanos(nanos).setTripNanos(distance.get().getTripNanos());
+            tell(Address.WRITES, Report.newBuilder().setOwnMajority(own));
+            tell(Address.QUERIES, Report.newBuilder().setOwnMajority(own));
+        }
     }
 
     private void tell(int slot, Report.Builder report) {

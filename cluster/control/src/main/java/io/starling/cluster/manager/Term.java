@@ -116,6 +116,10 @@ final class Term {
             onHeartbeat(node, message.getHeartbeat());
         } else if (message.hasCall()) {
             onCall(node, message.getCall());
+        } else if (message.hasPing() && majorityNanos.isPresent()) {
+            // On the gateway's clock, the leader was in touch with a majority at this time or later.
+            long provedNanos = message.getPingedNanos() - (env.nanos() - majorityNanos.getAsLong());
+            send(node, MemberMessage.newBuilder().setPong(true).setPingedNanos(provedNanos));
         }
     }
 

@@ -11,6 +11,8 @@ import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,14 +42,30 @@ class LongLinksTest {
         assertServing(all.subList(0, 3));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "hang-30: a gateway pings 25 members, which are no majority of 50",
-            withExceptions = AssertionError.class)
-    void soDoFifty() {
-        start(50, 260);
+    @ParameterizedTest
+    @CsvSource({"50, 260", "70, 160"})
+    void soDoMoreThanAGatewaysWitnessesAreAMajorityOf(int size, int tripMillis) {
+        start(size, tripMillis);
 
         assertServing(all.subList(0, 3));
+    }
+
+    @ParameterizedTest(name = "with the leader: {0}")
+    @ValueSource(booleans = {false, true})
+    void aMinorityOfThoseRefusesWithinASecond(boolean withLeader) {
+        start(51, 160);
+        assertServing(all.subList(0, 3));
+        String leader = nodes.status("a").orElseThrow().getLeader();
+        List<String> minority = Stream.concat(
+                        Stream.of(leader).filter(node -> withLeader), all.stream().filter(node -> !node.equals(leader)))
+                .limit(25)
+                .toList();
+
+        world.network().isolate(minority);
+        world.runFor(millis(1_000));
+
+        assertThat(world.runUntil(() -> minority.stream().filter(SEEDS::contains).anyMatch(this::isReady), millis(3_000)))
+                .isFalse();
     }
 
     @ParameterizedTest
