@@ -22,6 +22,7 @@ import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** Decides each change of configuration: first who the members are, and then a few times a second what they do. */
@@ -154,7 +155,13 @@ final class Planner {
         outage.review(change, regions.round);
         maps.plan(change, news.getSnapshot(), nowNanos);
         advice.addAllVoters(voters.wanted(situation));
-        voters.successor(membership.links(), news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())
+        Optional<String> successor = voters.successor(
+                membership.links(), news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList());
+        if (successor.isPresent() && voters.awaitsBetter(successor.get(), membership.links(), advice.getVotersList())) {
+            advice.addVoters(self);
+            return;
+        }
+        successor
                 .or(() -> voters.betterConnected(
                         roll,
                         membership.links(),

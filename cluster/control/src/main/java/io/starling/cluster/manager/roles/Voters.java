@@ -50,6 +50,14 @@ public final class Voters {
                 .findFirst();
     }
 
+    /** Whether the leader should keep its seat and the lead for now, since a better successor has yet to get its vote. */
+    public boolean awaitsBetter(String successor, Links links, List<String> wanted) {
+        return links.hasBad(successor)
+                && !wanted.contains(self)
+                && configuration.membersAmong(wanted).stream()
+                        .anyMatch(node -> Spread.isFit(node) && !links.hasBad(Configuration.name(node)));
+    }
+
     /**
      * A voter that reaches another one, to which the leader's own link has gone bad. That one would else be removed. A
      * leader that it has never answered keeps the lead, so a node that no leader can reach makes it move only once.
