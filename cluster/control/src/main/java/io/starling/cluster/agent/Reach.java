@@ -172,7 +172,9 @@ final class Reach {
                 && env.nanos() - nanos >= 0
                 && (provedNanos.isEmpty() || nanos - provedNanos.getAsLong() > 0)) {
             provedNanos = OptionalLong.of(nanos);
-            var own = OwnMajority.newBuilder().setNanos(nanos).setTripNanos(distance.get().getTripNanos());
+            var own = OwnMajority.newBuilder()
+                    .setNanos(nanos)
+                    .setTripNanos(distance.get().getTripNanos());
             tell(Address.WRITES, Report.newBuilder().setOwnMajority(own));
             tell(Address.QUERIES, Report.newBuilder().setOwnMajority(own));
         }

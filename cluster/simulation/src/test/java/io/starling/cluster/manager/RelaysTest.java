@@ -103,7 +103,10 @@ class RelaysTest {
 
     @Test
     void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
-        var cluster = new TestCluster(NODES, node -> "machine" + node / 2, node -> "");
+        var cluster = new TestCluster(6, node -> "machine" + node / 2, node -> "");
+        cluster.eager = true;
+        IntStream.range(6, NODES).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == NODES && s.getProblemsCount() == 0);
         cluster.world.network().magnifyRegions(200);
         cluster.place(3000, 10);
         cluster.await(s -> loadedNodes(s) >= NODES - 9);

@@ -55,6 +55,8 @@ final class TestCluster {
     /** What the nodes are given at their next start. */
     long clusterId;
 
+    boolean eager;
+
     IntUnaryOperator coresForHosts = hosts -> hosts > 1 ? 2 * hosts : 1;
     Supplier<Level> level = Level::unstored;
 
@@ -78,10 +80,14 @@ final class TestCluster {
 
     /** Starts no node. */
     TestCluster(List<String> seeds) {
+        this(seeds, node -> "");
+    }
+
+    TestCluster(List<String> seeds, IntFunction<String> zoneOf) {
         this.seeds = seeds;
         publicNodes = 3;
         machineOf = TestCluster::name;
-        zoneOf = node -> "";
+        this.zoneOf = zoneOf;
     }
 
     TestCluster(int size) {
@@ -133,7 +139,7 @@ final class TestCluster {
                 roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)),
                 clusterId,
                 Retention.DEFAULT,
-                false);
+                eager);
         nodes.put(
                 name(node),
                 operator.start(settings, world.node(name(node)), level.get(), () -> start(node, hosts, machine)));

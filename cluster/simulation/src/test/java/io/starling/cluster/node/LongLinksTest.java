@@ -12,11 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that are far apart serve, and a minority of them still refuses within a second. */
 class LongLinksTest {
@@ -57,14 +56,16 @@ class LongLinksTest {
         assertServing(all.subList(0, 3));
         String leader = nodes.status("a").orElseThrow().getLeader();
         List<String> minority = Stream.concat(
-                        Stream.of(leader).filter(node -> withLeader), all.stream().filter(node -> !node.equals(leader)))
+                        Stream.of(leader).filter(node -> withLeader),
+                        all.stream().filter(node -> !node.equals(leader)))
                 .limit(25)
                 .toList();
 
         world.network().isolate(minority);
         world.runFor(millis(1_000));
 
-        assertThat(world.runUntil(() -> minority.stream().filter(SEEDS::contains).anyMatch(this::isReady), millis(3_000)))
+        assertThat(world.runUntil(
+                        () -> minority.stream().filter(SEEDS::contains).anyMatch(this::isReady), millis(3_000)))
                 .isFalse();
     }
 

@@ -42,8 +42,7 @@ public final class Gateways {
         this.configuration = configuration;
         this.roll = roll;
         headcount = new Headcount(configuration, LEAST, SHARE, nowNanos);
-        needed = Math.max(LEAST, listed().size());
-        count = needed;
+        count = Math.max(LEAST, listed().size());
     }
 
     /** A new process has the duty of the one before it. A new node stands by if there are enough gateways. */
@@ -92,6 +91,11 @@ public final class Gateways {
                 fit.stream().filter(node -> node.getHosts() == 0).toList();
         if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
             return pinned;
+        }
+        if (needed == 0) {
+            // Only the gateways beyond those that there would be anyway show what the load has asked of an earlier
+            // leader.
+            needed = count > headcount.widen(LEAST, 1, listed(), fit, situation) ? count : LEAST;
         }
         needed = headcount.review(needed, 1, listed(), fit, this::load, situation);
         count = headcount.widen(needed, 1, listed(), fit, situation);
