@@ -81,6 +81,7 @@ final class Simulation {
     private final @Nullable LibraryRider libraryRider;
     private final @Nullable FenceUsers fences;
     private boolean loaded = true;
+    private boolean hasOnlyLateWrites;
 
     Simulation(long seed) {
         this(seed, (from, to, message) -> message, null, Level.ofThisRelease());
@@ -157,6 +158,12 @@ final class Simulation {
         return this;
     }
 
+    /** Its only trouble is late writes, of which it has many. */
+    Simulation withOnlyLateWrites() {
+        hasOnlyLateWrites = true;
+        return this;
+    }
+
     /** Throws an {@link AssertionError} whose cause is the first thing that went wrong. */
     Summary run() {
         try {
@@ -202,6 +209,18 @@ final class Simulation {
         if (cluster.releases.installed < Level.ofThisRelease()) {
             upgrade();
         }
+        if (hasOnlyLateWrites) {
+            makeWritesLate(millis(6_000));
+        } else {
+            makeTrouble();
+        }
+        loaded = false;
+        proveProgress();
+        riders.forEach(Rider::close);
+        return writers.finish();
+    }
+
+    private void makeTrouble() {
         for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
             bout();
         }
@@ -214,12 +233,11 @@ final class Simulation {
         } else if (extra == 2) {
             overload();
         } else if (extra < 7) {
-            makeWritesLate();
+            makeWritesLate(millis(random.nextInt(1_500, 3_000)));
+            if (random.nextInt(3) == 0) {
+                bout();
+            }
         }
-        loaded = false;
-        proveProgress();
-        riders.forEach(Rider::close);
-        return writers.finish();
     }
 
     /** The operator keeps asking for the commit, which so may come in the midst of faults. */
@@ -426,15 +444,11 @@ final class Simulation {
     }
 
     /** A few writes at a time are late while the cluster serves, so that only the results which they could change are stale. */
-    private void makeWritesLate() {
+    private void makeWritesLate(long nanos) {
         note("late writes");
-        long nanos = millis(random.nextInt(1_500, 3_000));
         writers.obstructsUntilNanos = world.nanos() + nanos;
         tenants.forEach(tenant -> tenant.writers.obstructsUntilNanos = writers.obstructsUntilNanos);
         world.runFor(nanos);
-        if (random.nextInt(3) == 0) {
-            bout();
-        }
     }
 
     private void overload() {
