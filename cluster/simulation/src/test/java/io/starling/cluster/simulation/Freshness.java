@@ -139,7 +139,8 @@ final class Freshness {
                         .flatMap(result -> change(result, arrived, failed).stream())
                         .findFirst();
         if (fault.isPresent()) {
-            throw new Violation(promise, claim + " lacks " + fault.get().replace('\n', ' '));
+            throw new Violation(
+                    promise, claim + " does not cover the write " + fault.get().replace('\n', ' '));
         }
     }
 

@@ -17,6 +17,7 @@ enum PlantedBug {
     RESULT_WITHOUT_CERTIFICATE(() -> PlantedBug::searchTooLittle),
     SETTLED_AT_ONCE(() -> PlantedBug::settleAtOnce),
     IMAGE_WITHOUT_EVENTS(() -> PlantedBug::repairNoEvents),
+    LATE_WRITES_ELSEWHERE(() -> PlantedBug::misplaceLateWrites),
     OLD_WRITES_AFTER_A_SEAL(() -> PlantedBug::forgetTheFloor),
     QUERY_ACTOR_MISSES_FAILED_WRITES(() -> PlantedBug::tellOnlyTheFirstActor);
 
@@ -59,6 +60,16 @@ enum PlantedBug {
         Envelope.Builder changed = message.toBuilder();
         ClearTimes.Builder clear = changed.getCutBuilder().getClearBuilder();
         clear.setNanos(clear.getMadeNanos()).clearNanosOfSpaces().clearOverdue();
+        return changed.build();
+    }
+
+    /** The gateways are told of the late writes, but at a place where hardly any query looks. */
+    private static Envelope misplaceLateWrites(Address from, Address to, Envelope message) {
+        if (!message.hasLate()) {
+            return message;
+        }
+        Envelope.Builder changed = message.toBuilder();
+        changed.getLateBuilder().getBegunBuilderList().forEach(spot -> spot.setLatE7(-700_000_000));
         return changed.build();
     }
 

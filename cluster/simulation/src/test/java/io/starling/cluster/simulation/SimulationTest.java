@@ -44,6 +44,13 @@ class SimulationTest {
         assertThat(new Simulation(seed).withAnyHabit().run().answers()).isPositive();
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {2, 4, 10, 12, 20})
+    void someResultsStayFreshBesideLateWrites(long seed) {
+        assertThat(new Simulation(seed).withOnlyLateWrites().run().resultsPastLateWrites())
+                .isPositive();
+    }
+
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 40; seed < 44; seed++) {
@@ -58,6 +65,7 @@ class SimulationTest {
         "RESULT_WITHOUT_CERTIFICATE, EXACT:",
         "IMAGE_WITHOUT_EVENTS, EXACT:",
         "SETTLED_AT_ONCE, FRESH:",
+        "LATE_WRITES_ELSEWHERE, which would change",
         "QUERY_ACTOR_MISSES_FAILED_WRITES, TRIED:"
     })
     void catchesAPlantedBug(PlantedBug bug, String complaint) {
