@@ -103,9 +103,9 @@ class RelaysTest {
 
     @Test
     void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
-        var cluster = new TestCluster(6, node -> "machine" + node / 2, node -> "");
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
         cluster.eager = true;
-        IntStream.range(6, NODES).forEach(cluster::start);
+        IntStream.range(0, NODES).forEach(node -> cluster.moveToMachine(node, "machine" + node / 2));
         cluster.await(s -> s.getNodesCount() == NODES && s.getProblemsCount() == 0);
         cluster.world.network().magnifyRegions(200);
         cluster.place(3000, 10);
