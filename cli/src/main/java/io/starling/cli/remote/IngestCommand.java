@@ -55,7 +55,7 @@ public final class IngestCommand implements Callable<Integer> {
             }
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
             var client = StarlingClient.connect(
-                    destination.bind(server.forJob(!notLive)).retryFor(ClusterCalls.RETRY_FOR));
+                    destination.bind(server.forJob(!notLive).name("ingest")).retryFor(ClusterCalls.RETRY_FOR));
             var job = new Job(checkBrokers(), client, destination, () -> stopped);
             System.out.println(job.run(this::sayBehind, !notLive, untilCaughtUp));
         } finally {
@@ -65,7 +65,7 @@ public final class IngestCommand implements Callable<Integer> {
     }
 
     private StarlingClient sayBehind() {
-        return StarlingClient.connect(server.forJob(true).behind(() -> true));
+        return StarlingClient.connect(server.forJob(true).name("ingest").behind(() -> true));
     }
 
     /** A source is named after its Kafka cluster. So while the brokers are slow to answer, it is behind without a name. */
