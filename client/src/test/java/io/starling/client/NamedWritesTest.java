@@ -90,6 +90,28 @@ class NamedWritesTest extends TwoGateways {
     }
 
     @Test
+    void aLongQueueForOneObjectStaysNamedWhileTheClusterIsSlow() {
+        List<Runnable> answers = new ArrayList<>();
+        var prompt = first.onWrite;
+        first.onWrite = (request, replies) -> answers.add(() -> prompt.accept(request, replies));
+        outcome = Outcome.APPLIED;
+        StarlingClient client = connect(options(first).pinned(true));
+        for (int mark = 0; mark < 300; mark++) {
+            var unused = client.write(Writes.claim("car", "claimed", Queries.having("free"), "key-" + mark));
+        }
+        for (int step = 0; step < 50; step++) {
+            time.advance(120);
+            List<Runnable> due = List.copyOf(answers);
+            answers.clear();
+            due.forEach(Runnable::run);
+        }
+        first.onWrite = prompt;
+        answers.forEach(Runnable::run);
+
+        assertThat(words).allMatch(word -> word.getHoldingMs() < 400);
+    }
+
+    @Test
     void aNodeThatTakesNoNamesGetsNone() {
         first.takesNames = false;
         StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofSeconds(1)));

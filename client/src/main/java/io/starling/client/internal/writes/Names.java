@@ -24,7 +24,7 @@ final class Names {
     /** After this, another node is tried. */
     private static final long ASK_AGAIN_NANOS = 100 * Loop.MILLI;
 
-    /** An offer has at most so many writes at first. That grows while they are taken quickly, so they fill no narrow link. */
+    /** Beside other writes, an offer has at most so many at first. That grows while they are taken quickly, so they fill no narrow link. */
     private static final int LEAST_ROOM = 32;
 
     private static final int GROWTH = 4;
@@ -48,14 +48,16 @@ final class Names {
 
         private final List<Place> places = new ArrayList<>();
         private final long sentNanos;
+        private final int mostWrites;
         private int bytes;
 
-        private Offer(long sentNanos) {
+        private Offer(long sentNanos, int mostWrites) {
+            this.mostWrites = mostWrites;
             this.sentNanos = sentNanos;
         }
 
         void onAnswer(boolean taken, long now) {
-            boolean quick = taken && now - sentNanos < ASK_AGAIN_NANOS / 2;
+            boolean quick = taken && now - sentNanos < ASK_AGAIN_NANOS;
             room = quick ? Math.max(room, Math.min(Batch.MAX_WRITES, GROWTH * writes.size())) : LEAST_ROOM;
             if (taken) {
                 places.forEach(place -> place.submission.onNamed(place.index, sentNanos));
@@ -65,7 +67,7 @@ final class Names {
         }
 
         private boolean isFull() {
-            return writes.size() >= room || bytes >= Batch.MAX_BYTES / 2;
+            return writes.size() >= mostWrites || bytes >= Batch.MAX_BYTES / 2;
         }
 
         private void add(Submission submission, int index, long waited) {
@@ -98,13 +100,13 @@ final class Names {
     }
 
     /** Takes the batches whose writes count against results. Returns what is to be sent now. */
-    Optional<Offer> due(Stream<Batch> batches, long now) {
+    Optional<Offer> due(Stream<Batch> batches, boolean uplinkIsIdle, long now) {
         List<Batch> old = batches.filter(batch -> batch.triedNanos(Batch.NEVER) <= now - DUE_NANOS)
                 .toList();
         if (now < pausedUntilNanos || old.stream().mapToLong(Batch::size).sum() > MOST_WRITES) {
             return Optional.empty();
         }
-        var offer = new Offer(now);
+        var offer = new Offer(now, uplinkIsIdle ? Batch.MAX_WRITES : room);
         for (Batch batch : old) {
             batch.forEach((submission, index) -> {
                 long waited = now - Math.max(batch.triedNanos(Batch.NEVER), submission.submittedNanos);

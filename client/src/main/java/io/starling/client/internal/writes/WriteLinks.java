@@ -188,6 +188,11 @@ final class WriteLinks {
         return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
+    /** Whether next to nothing is on its way to any gateway. */
+    boolean areIdle() {
+        return links.stream().mapToLong(link -> link.unansweredBytes).sum() < LARGE_BYTES;
+    }
+
     /** The batches that are with some gateway. */
     Stream<Batch> unanswered() {
         return links.stream()

@@ -293,9 +293,11 @@ public final class Writer implements WriteLinks.Listener {
         seal();
         tellMissing(now);
         names.onTick();
-        if (live && !overload.lasts(now)) {
+        if (!overload.lasts(now)) {
             links.handOver(dropped);
-            links.name(() -> names.due(openBatches(), now));
+        }
+        if (live) {
+            links.name(() -> names.due(openBatches(), ready.isEmpty() && links.areIdle(), now));
         }
     }
 
