@@ -30,9 +30,11 @@ final class ActorLoop extends SingleThreadIoEventLoop {
     private final ThreadPlatform platform;
     private final @Nullable Sharing sharing;
     private final List<ActorRunner> actors = new ArrayList<>();
+    private final Carriers carriers;
     private final Wakes wakes = new Wakes();
     private @Nullable ScheduledFuture<?> alarm;
     private long alarmNanos;
+    private long turnsNanos;
 
     ActorLoop(ThreadPlatform platform, int slot) {
         super(null, new DefaultThreadFactory(Slots.loopName(slot), true), Sockets.ioHandlers());
@@ -40,6 +42,7 @@ final class ActorLoop extends SingleThreadIoEventLoop {
         sharing = slot == Slots.ROUNDS && platform.cores > 1 ? new Sharing(workload, actors) : null;
         Meters meters = platform.metersOf.apply(Slots.loopName(slot));
         endpoint = platform.transport.open(slot, this, meters, this::receive);
+        carriers = new Carriers(this, endpoint, platform.cores / 2, platform::newCarrier, System.nanoTime());
         if (!(meters instanceof NoMeters)) {
             DoubleConsumer bytes = meters.gauge("transport_queued_bytes", "Bytes that wait to be sent to other nodes.");
             scheduleWithFixedDelay(() -> bytes.accept((double) endpoint.queuedBytes()), 1, 1, TimeUnit.SECONDS);
@@ -95,10 +98,14 @@ final class ActorLoop extends SingleThreadIoEventLoop {
     protected boolean runAllTasks(long timeoutNanos) {
         workload.begin();
         runScheduledAndExecutorTasks(1);
-        if (!actors.isEmpty()) { // The thread starts before it has its endpoint.
+        boolean started = !actors.isEmpty(); // The thread starts before it has its endpoint.
+        if (started) {
             takeTurns();
         }
         long now = workload.end();
+        if (started && sharing != null && !platform.stopped()) {
+            carriers.review(workload.workedNanos() - turnsNanos, now);
+        }
         if (sharing != null) {
             sharing.review(now);
         }
@@ -118,7 +125,9 @@ final class ActorLoop extends SingleThreadIoEventLoop {
             } else {
                 letGo();
             }
+            long beforeNanos = actor.workload.workedNanos();
             actor.turnIfDue();
+            turnsNanos += actor.workload.workedNanos() - beforeNanos;
         }
         letGo();
     }

@@ -1,5 +1,6 @@
 package io.starling.server.runtime;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
@@ -46,6 +47,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     private final ProcessUsage process = new ProcessUsage();
     private final Map<Integer, ActorLoop> loops = new ConcurrentHashMap<>();
     private final Map<Integer, ActorRunner> actors = new ConcurrentHashMap<>();
+    private final List<CarrierLoop> carriers = new CopyOnWriteArrayList<>();
     private final Watchdog watchdog = new Watchdog(this::fail);
     private final ScheduledExecutorService watchdogThread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("watchdog", true));
@@ -159,6 +161,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         loopOf(Address.AGENT).shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         loops.values().forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
         loops.values().forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
+        carriers.forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly());
     }
 
     /** Follows {@link #close}, and returns once nothing writes to the disk any more. */
@@ -174,6 +177,13 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
             watchdog.watchLoop(loop);
             return loop;
         });
+    }
+
+    CarrierLoop newCarrier() {
+        var loop = new CarrierLoop();
+        carriers.add(loop);
+        watchdog.watchLoop(loop);
+        return loop;
     }
 
     @Nullable

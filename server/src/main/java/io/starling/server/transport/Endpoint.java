@@ -7,7 +7,7 @@ import io.starling.cluster.env.Meters;
 import io.starling.cluster.links.Flow;
 import io.starling.cluster.links.SendQueue;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +31,8 @@ public final class Endpoint {
     final BooleanSupplier shortOfMemory = () -> queuedBytes() >= TOTAL_QUEUE_BYTES;
 
     private final Transport transport;
-    private final Map<Address, Link> links = new HashMap<>();
-    private final Map<Address, Inbound> inbound = new HashMap<>();
+    private final Map<Address, Link> links = new LinkedHashMap<>();
+    private final Map<Address, Inbound> inbound = new LinkedHashMap<>();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
     private final DoubleConsumer sentMessages;
     private final DoubleConsumer droppedMessages;
@@ -94,6 +94,20 @@ public final class Endpoint {
 
     int swampedSlots() {
         return swampedSlots;
+    }
+
+    /**
+     * Deals its connections out to these loops, which may be just its own. Those that cannot move now, and new ones, go at a
+     * later call.
+     */
+    public void carryOn(List<? extends EventLoop> loops) {
+        int next = 0;
+        for (Link link : links.values()) {
+            link.moveTo(loops.get(next++ % loops.size()));
+        }
+        for (Inbound connection : inbound.values()) {
+            connection.moveTo(loops.get(next++ % loops.size()));
+        }
     }
 
     /** The bytes that no socket has taken yet. */

@@ -1,5 +1,9 @@
 package io.starling.server.transport;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.starling.cluster.wire.Envelope;
+import io.netty.channel.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,12 +16,17 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The receiving end of a connection. It has no queue: while its loop is busy, messages wait in the socket. */
+/** The receiving end of a connection. While its loop is busy, messages wait in the socket, or no more than the sender's window in that loop's tasks. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
 final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private final Transport transport;
     private final Endpoint endpoint;
     private final Channel channel;
+    private final Lodger lodger;
+
+    /** What the present read has brought, away from home. Only the channel's loop uses it. */
+    private List<Runnable> read = new ArrayList<>();
+
     private @Nullable Address from;
     private int heardAtSweep;
     private int unansweredAsks;
@@ -27,6 +36,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         this.transport = transport;
         this.endpoint = endpoint;
         this.channel = channel;
+        lodger = new Lodger(channel, endpoint.loop);
     }
 
     static void install(Channel channel, Transport transport, Endpoint endpoint) {
@@ -41,6 +51,15 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+        if (endpoint.loop.inEventLoop()) {
+            onFrame(frame, null);
+        } else {
+            Envelope message = frame.toSlot() == Frames.OWN_SLOT ? null : frame.parse();
+            read.add(() -> onFrame(frame, message));
+        }
+    }
+
+    private void onFrame(Frame frame, @Nullable Envelope parsed) {
         heardAtSweep = endpoint.sweeps();
         if (from == null) {
             greet(Hello.parse(frame));
@@ -50,20 +69,37 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
                 transport.fullLinks.onLate(System.nanoTime());
             }
         } else if (endpoint.isCurrent(from, this)) {
-            endpoint.receiver.receive(from.node(), frame, frame.parse());
+            endpoint.receiver.receive(from.node(), frame, parsed == null ? frame.parse() : parsed);
         }
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        List<Runnable> frames = read.isEmpty() ? List.of() : read;
+        read = read.isEmpty() ? read : new ArrayList<>();
+        lodger.atHome(() -> {
+            frames.forEach(Runnable::run);
+            onRead();
+        });
+    }
+
+    private void onRead() {
         if (from != null) {
             transport.fullLinks.onHeard(from.node(), System.nanoTime());
         }
-        channelWritabilityChanged(context);
+        answerAsks();
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
+        lodger.atHome(this::answerAsks);
+    }
+
+    void moveTo(EventLoop loop) {
+        lodger.moveTo(loop);
+    }
+
+    private void answerAsks() {
         if (unansweredAsks > 0 && channel.isWritable()) {
             giveReceipt();
         }
@@ -80,7 +116,8 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         toldSwamped = endpoint.swampedSlots();
         var receipt = new Receipt(unansweredAsks, toldSwamped, transport.fullLinks.isPressed(System.nanoTime()));
         unansweredAsks = 0;
-        channel.writeAndFlush(Frames.encode(receipt), channel.voidPromise());
+        lodger.write(Frames.encode(receipt));
+lodger.flush();
     }
 
     private void greet(Hello hello) {
@@ -105,7 +142,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        close();
+        lodger.atHome(this::close);
     }
 
     @Override
@@ -113,7 +150,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         if (!(failure instanceof IOException)) { // A sender that dies is ordinary.
             transport.turnAway(channel, Sockets.reason(failure));
         }
-        close();
+        lodger.atHome(this::close);
     }
 
     int heardAtSweep() {
@@ -125,7 +162,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         if (from != null) {
             endpoint.forget(from, this);
         }
-        channel.close();
+        lodger.close();
     }
 
     private void closeUnlessGreeted() {

@@ -1,5 +1,6 @@
 package io.starling.server.transport;
 
+import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -39,7 +40,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     private final Address to;
     private final Dialer dialer;
     private SendQueue<ByteBuf> queue;
-    private @Nullable Channel channel;
+    private @Nullable Lodger channel;
     private boolean welcomed;
     private int pauses;
     private boolean unflushed;
@@ -68,7 +69,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
 
     void flush() {
         unflushed = false;
-        Channel open = channel;
+        Lodger open = channel;
         if (open == null || !welcomed) {
             dialIfDue();
             return;
@@ -113,8 +114,13 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     }
 
     private void put(ByteBuf bytes) {
-        Channel open = Objects.requireNonNull(channel);
-        open.write(bytes, open.voidPromise());
+        Objects.requireNonNull(channel).write(bytes);
+    }
+
+    void moveTo(EventLoop loop) {
+        if (channel != null && welcomed) {
+            channel.moveTo(loop);
+        }
     }
 
     long queuedBytes() {
@@ -170,7 +176,8 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     }
 
     private void greet(Channel fresh) {
-        channel = fresh;
+        var lodger = new Lodger(fresh, endpoint.loop);
+        channel = lodger;
         fresh.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MOST_UNTAKEN_BYTES, MOST_UNTAKEN_BYTES));
         Tls tls = transport.tls;
         fresh.write(new Preface(Preface.VERSION, tls != null, to.slot()).encode());
@@ -178,7 +185,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
             HostPort peer = HostPort.parse(to.node());
             fresh.pipeline().addLast(tls.toNodes().newHandler(fresh.alloc(), peer.bareHost(), peer.port()));
         }
-        var reply = new Reply();
+        var reply = new Reply(lodger);
         fresh.pipeline().addLast(new FrameDecoder(transport.pool), reply);
         fresh.writeAndFlush(Frames.encode(new Hello(transport.cluster, endpoint.self, to.node()).text()));
         Runnable giveUp = () -> {
@@ -188,11 +195,12 @@ final class Link implements SendQueue.Wire<ByteBuf> {
             }
         };
         endpoint.loop.schedule(giveUp, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        fresh.closeFuture().addListener(closed -> {
+        fresh.closeFuture().addListener(closed -> lodger.atHome(() -> {
+            lodger.close();
             channel = null;
             welcomed = false;
             dropWaiting();
-        });
+        }));
     }
 
     private void onWelcome() {
@@ -208,33 +216,46 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     /** Reads the answer to the greeting, and then the receipts. */
     private final class Reply extends SimpleChannelInboundHandler<Frame> {
         boolean arrived;
+        private final Lodger lodger;
+
+        Reply(Lodger lodger) {
+            this.lodger = lodger;
+        }
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+            lodger.atHome(() -> onFrame(frame));
+        }
+
+        private void onFrame(Frame frame) {
             arrived = true;
             if (frame.toSlot() == Frames.OWN_SLOT) {
-                queue.onReceipt(Frames.receipt(frame), System.nanoTime());
-                flush();
+                if (lodger.equals(channel)) {
+                    queue.onReceipt(Frames.receipt(frame), System.nanoTime());
+                    flush();
+                }
             } else if (frame.length() == 0) {
                 onWelcome();
             } else {
                 onRefusal(Frames.text(frame));
-                context.close();
+                lodger.close();
             }
         }
 
         @Override
         public void channelWritabilityChanged(ChannelHandlerContext context) {
-            endpoint.loop.execute(context::close);
+            lodger.atHome(() -> endpoint.loop.execute(lodger::close));
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-            transport.failedLinks.add(to.node());
-            if (!(failure instanceof IOException)) {
-                onRefusal(Sockets.reason(failure));
-            }
-            context.close();
+            lodger.atHome(() -> {
+                transport.failedLinks.add(to.node());
+                if (!(failure instanceof IOException)) {
+                    onRefusal(Sockets.reason(failure));
+                }
+                lodger.close();
+            });
         }
     }
 }

@@ -12,6 +12,8 @@
  *   <li>one frame for each message, whole or in pieces, and now and then an ask, which gets a receipt.
  * </ol>
  *
+ * <p>A busy loop lets others carry some of its connections, and still decides everything about them: see {@code Lodger}.
+ *
  * <p>Order survives a reconnect, because a receiver closes a sender's old connection before it welcomes the new one, and
  * a sender sends no message until it is welcomed. A message has 64 MiB at most. The package {@code cluster.links}
  * decides what leaves when.

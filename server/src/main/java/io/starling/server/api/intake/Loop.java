@@ -1,5 +1,6 @@
 package io.starling.server.api.intake;
 
+import io.starling.server.net.CpuShare;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;

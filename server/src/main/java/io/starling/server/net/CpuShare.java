@@ -1,11 +1,11 @@
-package io.starling.server.api.intake;
+package io.starling.server.net;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.TimeUnit;
 
 /** The share of a core that one thread has lately used. */
-final class CpuShare {
+public final class CpuShare {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -13,12 +13,12 @@ final class CpuShare {
     private volatile double share;
     private long usedNanos;
 
-    CpuShare(long nowNanos) {
+    public CpuShare(long nowNanos) {
         sampledNanos = nowNanos;
     }
 
     /** The thread itself calls it whenever it wakes. */
-    void sample(long nowNanos) {
+    public void sample(long nowNanos) {
         if (nowNanos - sampledNanos >= PERIOD_NANOS) {
             long used = THREADS.getCurrentThreadCpuTime();
             share = (double) (used - usedNanos) / (nowNanos - sampledNanos);
@@ -28,7 +28,7 @@ final class CpuShare {
     }
 
     /** Any thread may ask. One that has not sampled for long is asleep. */
-    double recent(long nowNanos) {
+    public double recent(long nowNanos) {
         return nowNanos - sampledNanos < 4 * PERIOD_NANOS ? share : 0;
     }
 }
