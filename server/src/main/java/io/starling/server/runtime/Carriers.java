@@ -35,8 +35,8 @@ final class Carriers {
     private boolean wasFull;
 
     Carriers(EventLoop home, Endpoint endpoint, int most, Supplier<CarrierLoop> newLoop, long nowNanos) {
- reviewedNanos = nowNanos;
- neededNanos = nowNanos;
+        reviewedNanos = nowNanos;
+        neededNanos = nowNanos;
         this.home = home;
         this.endpoint = endpoint;
         this.most = most;

@@ -1,6 +1,5 @@
 package io.starling.server.runtime;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;

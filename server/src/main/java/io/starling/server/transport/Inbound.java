@@ -1,18 +1,18 @@
 package io.starling.server.transport;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.starling.cluster.wire.Envelope;
-import io.netty.channel.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.links.Receipt;
 import io.starling.cluster.links.SendQueue;
+import io.starling.cluster.wire.Envelope;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +117,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         var receipt = new Receipt(unansweredAsks, toldSwamped, transport.fullLinks.isPressed(System.nanoTime()));
         unansweredAsks = 0;
         lodger.write(Frames.encode(receipt));
-lodger.flush();
+        lodger.flush();
     }
 
     private void greet(Hello hello) {

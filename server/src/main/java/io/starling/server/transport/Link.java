@@ -1,9 +1,9 @@
 package io.starling.server.transport;
 
-import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
@@ -195,12 +195,13 @@ final class Link implements SendQueue.Wire<ByteBuf> {
             }
         };
         endpoint.loop.schedule(giveUp, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
-        fresh.closeFuture().addListener(closed -> lodger.atHome(() -> {
-            lodger.close();
-            channel = null;
-            welcomed = false;
-            dropWaiting();
-        }));
+        fresh.closeFuture()
+                .addListener(closed -> lodger.atHome(() -> {
+                    lodger.close();
+                    channel = null;
+                    welcomed = false;
+                    dropWaiting();
+                }));
     }
 
     private void onWelcome() {

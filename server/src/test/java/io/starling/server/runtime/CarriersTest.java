@@ -41,13 +41,16 @@ class CarriersTest {
             for (int burst = 0; burst < 200; burst++) {
                 List<Envelope> sent = new ArrayList<>();
                 for (int i = 0; i < 10; i++) {
-                    byte[] payload = new byte[burst % 50 == 9 && i == 5 ? 3 << 20 : random.nextInt(1 << random.nextInt(17))];
+                    byte[] payload =
+                            new byte[burst % 50 == 9 && i == 5 ? 3 << 20 : random.nextInt(1 << random.nextInt(17))];
                     random.nextBytes(payload);
                     sent.add(message(10L * burst + i, ByteString.copyFrom(payload)));
                     sender.send(receiver.env.self(), sent.get(i));
                 }
                 for (Envelope expected : sent) {
-                    assertThat(receiver.next().message().equals(expected)).as("message %d", expected.getCut().getSnapshot()).isTrue();
+                    assertThat(receiver.next().message().equals(expected))
+                            .as("message %d", expected.getCut().getSnapshot())
+                            .isTrue();
                 }
             }
             assertThat(sender.losses).isEmpty();
@@ -81,10 +84,15 @@ class CarriersTest {
             node.spawn(Address.WRITES);
             ActorLoop home = node.platform.actor(Address.WRITES).loop;
             List<CarrierLoop> made = new ArrayList<>();
-            var carriers = new Carriers(home, home.endpoint, 4, () -> {
-                made.add(node.platform.newCarrier());
-                return made.get(made.size() - 1);
-            }, 0);
+            var carriers = new Carriers(
+                    home,
+                    home.endpoint,
+                    4,
+                    () -> {
+                        made.add(node.platform.newCarrier());
+                        return made.get(made.size() - 1);
+                    },
+                    0);
             long second = TimeUnit.SECONDS.toNanos(1);
 
             home.submit(() -> carriers.review(second, second)).sync();
@@ -101,7 +109,10 @@ class CarriersTest {
         List<EventLoop> loops = List.of(home, platform.newCarrier(), platform.newCarrier());
         var random = new Random(slot);
         var unused = home.scheduleWithFixedDelay(
-                () -> home.endpoint.carryOn(List.of(loops.get(random.nextInt(loops.size())))), 0, 200, TimeUnit.MICROSECONDS);
+                () -> home.endpoint.carryOn(List.of(loops.get(random.nextInt(loops.size())))),
+                0,
+                200,
+                TimeUnit.MICROSECONDS);
     }
 
     private Tls tls() throws Exception {

@@ -91,7 +91,7 @@ final class QueryGateway implements Actor {
 
     QueryGateway(Env env, Commons commons, GatewayReports reports, Accounts spaces) {
         this.env = env;
-        timeline = new Timeline(env, spaces);
+        timeline = new Timeline(env, spaces, commons.actors);
         warnings = new OverdueWarnings(env, timeline);
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);

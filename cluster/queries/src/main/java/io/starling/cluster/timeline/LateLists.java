@@ -61,6 +61,10 @@ public final class LateLists {
 
     private final Env env;
     private final Follows.Cuts cuts;
+
+    /** So many of the node's actors each keep a copy, within one limit. */
+    private final int actors;
+
     private final Map<Long, Copy> copies = new LinkedHashMap<>();
     private final Map<String, Map<Long, Need>> needs = new TreeMap<>();
     private final Map<Integer, Spots> spots = new HashMap<>();
@@ -71,7 +75,8 @@ public final class LateLists {
     /** The spots of earlier snapshots are gone. */
     private long sweptBefore;
 
-    LateLists(Env env, Follows.Cuts cuts) {
+    LateLists(Env env, Follows.Cuts cuts, int actors) {
+        this.actors = actors;
         this.env = env;
         this.cuts = cuts;
         sweptNanos = env.nanos();
@@ -88,7 +93,8 @@ public final class LateLists {
             return;
         }
         copy.heardNanos = env.nanos();
-        boolean fits = count + list.getBegunCount() <= Math.min(MOST_SPOTS, env.room().limitBytes() / ROOM_PARTS / SPOT_BYTES);
+        boolean fits = count + list.getBegunCount()
+                <= Math.min(MOST_SPOTS, env.room().limitBytes() / ROOM_PARTS / SPOT_BYTES / actors);
         if (!fits || list.getWhole() || copy.serial == 0 || list.getSerial() != copy.serial + 1) {
             clear(copy);
             if (!fits || !(list.getWhole() || list.getAfresh())) {
@@ -110,18 +116,20 @@ public final class LateLists {
         if (clear.getUnlistedCount() == 0 && needs.isEmpty() && copies.isEmpty() && spots.isEmpty()) {
             return;
         }
-        needs.values().forEach(ofSpace -> ofSpace.values().forEach(need -> need.until = Math.min(need.until, snapshot)));
-        clear.getUnlistedMap().forEach((space, unlisted) -> unlisted.getEditionsList().forEach(edition -> {
-            Need need = needs.computeIfAbsent(space, unknown -> new LinkedHashMap<>())
-                    .computeIfAbsent(edition.getIncarnation(), unknown -> new Need());
-            need.edition = edition;
-            need.until = Long.MAX_VALUE;
-            Copy copy = copies.computeIfAbsent(edition.getIncarnation(), unknown -> new Copy(env.nanos()));
-            copy.heardNanos = env.nanos();
-            if (copy.serial < edition.getSerial()) {
-                askForWhole(copy, edition.getNode());
-            }
-        }));
+        needs.values()
+                .forEach(ofSpace -> ofSpace.values().forEach(need -> need.until = Math.min(need.until, snapshot)));
+        clear.getUnlistedMap()
+                .forEach((space, unlisted) -> unlisted.getEditionsList().forEach(edition -> {
+                    Need need = needs.computeIfAbsent(space, unknown -> new LinkedHashMap<>())
+                            .computeIfAbsent(edition.getIncarnation(), unknown -> new Need());
+                    need.edition = edition;
+                    need.until = Long.MAX_VALUE;
+                    Copy copy = copies.computeIfAbsent(edition.getIncarnation(), unknown -> new Copy(env.nanos()));
+                    copy.heardNanos = env.nanos();
+                    if (copy.serial < edition.getSerial()) {
+                        askForWhole(copy, edition.getNode());
+                    }
+                }));
         if (env.nanos() - sweptNanos >= SWEEP_NANOS) {
             sweep(snapshot);
         }
@@ -139,7 +147,8 @@ public final class LateLists {
             Copy copy = copies.get(need.edition.getIncarnation());
             if (copy == null || copy.serial < need.edition.getSerial() || need.edition.getSpace() != space) {
                 from = Math.max(from, need.until);
-            } else if (copy.through >= need.until || cuts.lagNanos(copy.through, nowNanos) < Freshness.LIST_WAIT_NANOS) {
+            } else if (copy.through >= need.until
+                    || cuts.lagNanos(copy.through, nowNanos) < Freshness.LIST_WAIT_NANOS) {
                 from = Math.max(from, Math.min(copy.from, need.until));
                 through = copy.through >= need.until ? through : Math.min(through, copy.through);
             } else {

@@ -1,9 +1,8 @@
 package io.starling.cluster.timeline;
 
-import io.starling.cluster.wire.Unlisted;
-import io.starling.api.v1.StaleCause;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.starling.api.v1.StaleCause;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
@@ -11,6 +10,7 @@ import io.starling.cluster.follows.Follows;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Unlisted;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Map;
@@ -26,7 +26,7 @@ public final class Timeline implements Follows.Cuts {
 
     public final Lease lease;
     public final Accounts spaces;
- public final LateLists lists;
+    public final LateLists lists;
 
     private final Env env;
 
@@ -39,7 +39,7 @@ public final class Timeline implements Follows.Cuts {
     private final ObjectArrayList<ClearCut> clear = new ObjectArrayList<>();
 
     private Map<Integer, String> sourcesBehind = Map.of();
- private ClearTimes newestClear = ClearTimes.getDefaultInstance();
+    private ClearTimes newestClear = ClearTimes.getDefaultInstance();
 
     /** A time has gone back of late, behind what pongs may have said. */
     private long pongsMisleadUntilNanos;
@@ -57,11 +57,16 @@ public final class Timeline implements Follows.Cuts {
     private long roundNanos;
 
     public Timeline(Env env, Accounts spaces) {
+        this(env, spaces, 1);
+    }
+
+    /** For one of so many actors of a node. */
+    public Timeline(Env env, Accounts spaces, int actors) {
         this.spaces = spaces;
         this.env = env;
         pongsMisleadUntilNanos = env.nanos();
         lease = new Lease(env::nanos);
- lists = new LateLists(env, this);
+        lists = new LateLists(env, this, actors);
     }
 
     public void onCut(Cut cut) {
@@ -84,8 +89,8 @@ public final class Timeline implements Follows.Cuts {
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
         watermarks.add(new Watermarks(cut.getWatermarkFrom(), Map.copyOf(cut.getWatermarkNanosMap())));
         sourcesBehind = cut.getSourcesBehindMap();
- onClear(cut.getClear());
- lists.onCut(cut.getSnapshot(), cut.getClear());
+        onClear(cut.getClear());
+        lists.onCut(cut.getSnapshot(), cut.getClear());
     }
 
     /** A node that returns may tell of writes from before cuts that were clear without it. */
@@ -95,7 +100,7 @@ public final class Timeline implements Follows.Cuts {
         int last = clear.size() - 1;
         for (int earlier = last; earlier >= 0; earlier--) {
             long fallNanos = clear.get(earlier).lowerTo(newest);
- boolean fell = clear.get(earlier).lowerUnlistedTo(newest);
+            boolean fell = clear.get(earlier).lowerUnlistedTo(newest);
             if (fallNanos > Freshness.PROMISED_NANOS - Freshness.STALE_NANOS) {
                 pongsMisleadUntilNanos = env.nanos() + 2 * Freshness.PROMISED_NANOS;
             } else if (fallNanos == 0 && !fell) {
@@ -171,7 +176,8 @@ public final class Timeline implements Follows.Cuts {
         long ageNanos = ageNanos(snapshot, nowNanos);
         long triedNanos = cut < 0 ? 0 : clearAgeNanos(space, cut, nowNanos);
         if (cut >= 0 && leave.covers(snapshot)) {
-            triedNanos = Math.min(triedNanos, Math.max(unlistedAgeNanos(space, cut, nowNanos), nowNanos - leave.dueNanos()));
+            triedNanos =
+                    Math.min(triedNanos, Math.max(unlistedAgeNanos(space, cut, nowNanos), nowNanos - leave.dueNanos()));
         }
         long awaitedNanos = Math.max(sourcesNanos, triedNanos);
         return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, Freshness.PROMISED_NANOS));
@@ -208,7 +214,9 @@ public final class Timeline implements Follows.Cuts {
         }
         return lacksWritesBefore(space, snapshot, nowNanos - Freshness.PROMISED_NANOS / 2) || snapshot < warnedBefore
                 ? Causes.write(unlisted.getSender(), "")
-                : watermarks.top().nanos.containsKey(space) ? Causes.source(sourcesBehind.getOrDefault(space, "")) : Causes.LATE;
+                : watermarks.top().nanos.containsKey(space)
+                        ? Causes.source(sourcesBehind.getOrDefault(space, ""))
+                        : Causes.LATE;
     }
 
     /** Whether the snapshot may lack a write that was tried before this time. If not, no spot counts for it. */
@@ -293,7 +301,8 @@ public final class Timeline implements Follows.Cuts {
                 && nowNanos - coveredNanos.getLong(cut) <= Freshness.STALE_NANOS
                 && (leave.covers(snapshot)
                         ? unlistedAgeNanos(space, cut, nowNanos) <= Freshness.STALE_NANOS
-                        : clearAgeNanos(space, cut, nowNanos) <= Math.min(Freshness.STALE_NANOS, nowNanos - leave.dueNanos()))
+                        : clearAgeNanos(space, cut, nowNanos)
+                                <= Math.min(Freshness.STALE_NANOS, nowNanos - leave.dueNanos()))
                 && nowNanos - watermarkNanos(space, cut) <= Freshness.PROMISED_NANOS
                 && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= Freshness.PROMISED_NANOS;
     }

@@ -1,10 +1,10 @@
 package io.starling.server.api.intake;
 
-import io.starling.server.net.CpuShare;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.internal.PlatformDependent;
+import io.starling.server.net.CpuShare;
 import io.starling.server.net.Wakes;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

@@ -46,10 +46,11 @@ public final class Commons {
     /** Which of the gateway's actors this is, from 0. */
     public final int actor;
 
+    public final int actors;
+
     /** The most that the node's heap can hold, of which queries get shares. */
     public final long heapBytes;
 
-    private final int actors;
     private final Accounts accounts;
 
     private Commons(int actor, int actors, long heapBytes, Accounts accounts) {
