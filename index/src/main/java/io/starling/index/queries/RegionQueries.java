@@ -181,13 +181,13 @@ public final class RegionQueries {
         while (!waiting.isEmpty() && !settlement.isSpent()) {
             int threads = waiting.size() < 2 ? 1 : helpers.threadsFor(waiting.size() * nanosPerStart);
             if (threads == 1) {
-                startNext(waiting, sink);
+                startNext(waiting, true, sink);
             } else {
                 startTogether(threads, sink, helpers);
             }
         }
         for (boolean first = true; !wide.isEmpty() && (first || !settlement.isSpent()); first = false) {
-            startNext(wide, sink);
+            startNext(wide, false, sink);
         }
         gatherPieces(sink);
         own.errands.finish();
@@ -225,11 +225,11 @@ public final class RegionQueries {
         settlement.sendRefusal(query.row);
     }
 
-    private void startNext(IntLinkedOpenHashSet queue, PartialSink sink) {
+    private void startNext(IntLinkedOpenHashSet queue, boolean mayYield, PartialSink sink) {
         RegionQuery query = table.get(queue.removeFirstInt());
         long before = settlement.workedNanos();
         long left = settlement.budget.nanosLeft();
-        Start start = prepare(query, queue, queue == waiting && !waiting.isEmpty());
+        Start start = prepare(query, queue, mayYield && !waiting.isEmpty());
         if (start != null) {
             own.answer(start);
             finish(start, queue);
@@ -272,7 +272,7 @@ public final class RegionQueries {
             finish(starts.get(at), waiting);
         }
         for (int left = twins.size(); left > 0 && !settlement.isSpent(); left--) {
-            startNext(waiting, sink);
+            startNext(waiting, true, sink);
         }
     }
 

@@ -81,6 +81,10 @@ final class HostedRegion implements RegionSink {
         return index.bytes() + feed.bytes();
     }
 
+    float busy() {
+        return meter.busy();
+    }
+
     boolean isReady() {
         return ready && !feed.isLost();
     }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
-import java.util.function.ToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,8 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PartServer {
     private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
-
-    private static final ToDoubleFunction<HostedRegion> BUSY = region -> region.meter.busy();
 
     // A settle's searches get a third as long as the last snapshot took, so that long turns bring no fewer of them.
     private static final int UPKEEP_PER_SEARCH = 3;
@@ -84,12 +81,13 @@ final class PartServer {
         sessions = new GatewaySessions(env, heapBytes);
         crew = new Crew(env, threads, sessions::onResults);
         late = new LateFrames(sessions, crew);
-        approaching = crew.newShift(BUSY, (region, hand) -> region.approach(approached));
-        answering = crew.newShift(BUSY, (region, hand) -> region.reach(snapshot, searchNanos, hand));
-        standingBy = crew.newShift(BUSY, (region, hand) -> region.reach(snapshot, searchNanos, hand));
-        searching = crew.newShift(BUSY, (region, hand) -> region.settle(snapshot, searchNanos, hand));
+        approaching = crew.newShift(HostedRegion::busy, (region, hand) -> region.approach(approached));
+        answering = crew.newShift(HostedRegion::busy, (region, hand) -> region.reach(snapshot, searchNanos, hand));
+        standingBy = crew.newShift(HostedRegion::busy, (region, hand) -> region.reach(snapshot, searchNanos, hand));
+        searching = crew.newShift(HostedRegion::busy, (region, hand) -> region.settle(snapshot, searchNanos, hand));
         loading = crew.newShift(
-                BUSY, (region, hand) -> region.load(LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
+                HostedRegion::busy,
+                (region, hand) -> region.load(LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
         this.threads = threads;
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
