@@ -32,6 +32,9 @@ public final class IndexBenchmark implements Callable<Integer> {
     @Option(names = "--trace", description = "Prints each second's cores, and those of its dearest region and tenth.")
     private boolean trace;
 
+    @Option(names = "--threads", description = "How many may share a region's queries. Times are those of the first.")
+    private int threads = 1;
+
     @Mixin
     private PlanOptions planOptions = new PlanOptions();
 
@@ -47,6 +50,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     public Integer call() throws IOException {
         City city = City.build(planOptions.toPlan(1));
         Feed feed = new Feed(city.fleet(), regionObjects);
+        feed.regions.forEach(region -> region.helping.mostThreads = threads);
         QuerySchedule askers = new QuerySchedule(city, feed.regions);
         play(feed, askers, city.plan().warmupSeconds());
         measure(feed, askers, city.plan());
@@ -71,8 +75,9 @@ public final class IndexBenchmark implements Callable<Integer> {
         playRound(feed, null);
         playRound(feed, null);
         System.out.printf(
-                "Taking over: %.1f us a part, longest step %.1f ms%n",
+                "Taking over: %.1f us a part and %.1f on other threads, longest step %.1f ms%n",
                 sum(feed.regions, each -> each.settleNanos) / 1e3 / sum(feed.regions, each -> each.starts),
+ sum(feed.regions, each -> each.helping.nanos.sum()) / 1e3 / sum(feed.regions, each -> each.starts),
                 longestMillis(feed.regions));
     }
 
@@ -86,7 +91,7 @@ public final class IndexBenchmark implements Callable<Integer> {
 
     private void playSecond(Feed feed, QuerySchedule askers, int second) {
         var tenths = new LongSummaryStatistics();
-        double changes = sum(feed.regions, each -> each.changes);
+        double changes = sum(feed.regions, each -> each.changes.sum());
         for (int tenth = 1; tenth <= 10; tenth++) {
             long[] before = feed.regions.stream().mapToLong(Region::activeNanos).toArray();
             play(feed, askers, second + tenth / 10.0);
@@ -100,7 +105,7 @@ public final class IndexBenchmark implements Callable<Integer> {
                     second,
                     (double) tenths.getSum() / 1e9,
                     (double) tenths.getMax() / 1e8,
-                    sum(feed.regions, each -> each.changes) - changes);
+                    sum(feed.regions, each -> each.changes.sum()) - changes);
         }
     }
 
@@ -133,8 +138,9 @@ public final class IndexBenchmark implements Callable<Integer> {
         double put = sum(regions, each -> each.putNanos);
         double settle = sum(regions, each -> each.settleNanos);
         System.out.printf(
-                "%.3f cores, %.0f ns an update (spare %.0f, objects %.0f, queries %.0f), longest step %.1f ms, garbage %.1f MB/s%n",
+                "%.3f cores and %.3f on other threads, %.0f ns an update (spare %.0f, objects %.0f, queries %.0f), longest step %.1f ms, garbage %.1f MB/s%n",
                 (spare + put + settle) / 1e9 / seconds,
+sum(regions, each -> each.helping.nanos.sum()) / 1e9 / seconds,
                 (spare + put + settle) / rows,
                 spare / rows,
                 put / rows,
@@ -147,8 +153,8 @@ public final class IndexBenchmark implements Callable<Integer> {
                 sum(regions, Region::parts),
                 rows / seconds,
                 sum(regions, each -> each.starts) / seconds,
-                sum(regions, each -> each.changes) / seconds,
-                sum(regions, each -> each.bytes) / 1e6 / seconds);
+                sum(regions, each -> each.changes.sum()) / seconds,
+                sum(regions, each -> each.bytes.sum()) / 1e6 / seconds);
     }
 
     private static double longestMillis(List<Region> regions) {

@@ -1,5 +1,6 @@
 package io.starling.benchmarks.index;
 
+import java.util.concurrent.atomic.LongAdder;
 import com.sun.management.ThreadMXBean;
 import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
@@ -19,6 +20,10 @@ final class Region implements PartialSink {
     final List<WatchPart> starting = new ArrayList<>();
     final List<WatchPart> ending = new ArrayList<>();
 
+    final Helping helping = new Helping(this);
+    final LongAdder changes = new LongAdder();
+    final LongAdder bytes = new LongAdder();
+
     Playback.Tap tap = new Playback.Tap() {};
 
     long spareNanos;
@@ -28,8 +33,6 @@ final class Region implements PartialSink {
     long garbageBytes;
     long rows;
     long starts;
-    long changes;
-    long bytes;
 
     private RegionIndex active;
     private final RegionIndex spare;
@@ -105,15 +108,16 @@ final class Region implements PartialSink {
     }
 
     void resetCounts() {
-        spareNanos = putNanos = settleNanos = longestNanos = garbageBytes = rows = starts = changes = bytes = 0;
+        spareNanos = putNanos = settleNanos = longestNanos = garbageBytes = rows = starts = 0;
+ List.of(changes, bytes, helping.nanos).forEach(LongAdder::reset);
     }
 
     @Override
     public void partial(
             long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length) {
         tap.onChange(change, offset, length);
-        changes++;
-        bytes += length;
+        changes.increment();
+        bytes.add(length);
         if (tag >= firstTag) {
             WatchPart part = starting.get((int) (tag - firstTag));
             part.count = count;
@@ -122,7 +126,7 @@ final class Region implements PartialSink {
     }
 
     @Override
-    public void pieceEnded(long tag) {
+    public synchronized void pieceEnded(long tag) {
         if (tag >= firstTag && !ending.contains(starting.get((int) (tag - firstTag)))) {
             paused.add(starting.get((int) (tag - firstTag)));
         }
@@ -147,7 +151,7 @@ final class Region implements PartialSink {
         do {
             paused.forEach(part -> active.gatherMore(part.handle));
             paused.clear();
-            active.settle(snapshot, BUDGET_NANOS, this);
+            active.settle(snapshot, BUDGET_NANOS, this, helping);
             long before = now;
             now = THREADS.getCurrentThreadCpuTime();
             longestNanos = Math.max(longestNanos, now - before);
@@ -165,6 +169,6 @@ final class Region implements PartialSink {
         for (WatchPart part : starting) {
             sum += part.handle;
         }
-        bytes += sum == 1 ? 1 : 0;
+        bytes.add(sum == 1 ? 1 : 0);
     }
 }
