@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects whose reported place is in one box, and the standing queries over them. One thread uses it.
+ * The objects whose reported place is in one box, and the standing queries over them. One thread uses it, though a
+ * settle may take {@link Helpers}.
  *
  * <p>The caller applies the changes of one or more snapshots and then calls {@link #settle}. A region without queries
  * only stores what it is given. The first queries build the grids that they need, within the budgets of their settles.

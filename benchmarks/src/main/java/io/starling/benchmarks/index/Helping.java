@@ -35,7 +35,8 @@ final class Helping implements Helpers {
         List<ForkJoinTask<?>> others = new ArrayList<>();
         for (int thread = 1; thread < threads; thread++) {
             int own = thread;
-            others.add(ForkJoinTask.adapt(() -> nanos.add(work(job, own, next, jobs))).fork());
+            others.add(ForkJoinTask.adapt(() -> nanos.add(work(job, own, next, jobs)))
+                    .fork());
         }
         work(job, 0, next, jobs);
         others.forEach(ForkJoinTask::join);

@@ -77,7 +77,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         System.out.printf(
                 "Taking over: %.1f us a part and %.1f on other threads, longest step %.1f ms%n",
                 sum(feed.regions, each -> each.settleNanos) / 1e3 / sum(feed.regions, each -> each.starts),
- sum(feed.regions, each -> each.helping.nanos.sum()) / 1e3 / sum(feed.regions, each -> each.starts),
+                sum(feed.regions, each -> each.helping.nanos.sum()) / 1e3 / sum(feed.regions, each -> each.starts),
                 longestMillis(feed.regions));
     }
 
@@ -140,7 +140,7 @@ public final class IndexBenchmark implements Callable<Integer> {
         System.out.printf(
                 "%.3f cores and %.3f on other threads, %.0f ns an update (spare %.0f, objects %.0f, queries %.0f), longest step %.1f ms, garbage %.1f MB/s%n",
                 (spare + put + settle) / 1e9 / seconds,
-sum(regions, each -> each.helping.nanos.sum()) / 1e9 / seconds,
+                sum(regions, each -> each.helping.nanos.sum()) / 1e9 / seconds,
                 (spare + put + settle) / rows,
                 spare / rows,
                 put / rows,

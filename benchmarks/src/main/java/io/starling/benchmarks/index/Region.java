@@ -1,6 +1,5 @@
 package io.starling.benchmarks.index;
 
-import java.util.concurrent.atomic.LongAdder;
 import com.sun.management.ThreadMXBean;
 import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
@@ -10,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Both twins of one box. It queues a snapshot's work, so that only the index's own time is counted. */
 final class Region implements PartialSink {
@@ -109,7 +109,7 @@ final class Region implements PartialSink {
 
     void resetCounts() {
         spareNanos = putNanos = settleNanos = longestNanos = garbageBytes = rows = starts = 0;
- List.of(changes, bytes, helping.nanos).forEach(LongAdder::reset);
+        List.of(changes, bytes, helping.nanos).forEach(LongAdder::reset);
     }
 
     @Override

@@ -24,17 +24,29 @@ final class Desks {
     private final Supplier<Desk> newDesk;
     private final List<Desk> all = new ArrayList<>(1);
 
+    /** What nearest queries have lately spent on searching again in one settle. No count of hits foretells it. */
+    private long recentSearchNanos;
+
     Desks(Desk own, Supplier<Desk> newDesk) {
         this.own = own;
         this.newDesk = newDesk;
         all.add(own);
     }
 
-    /** Gives each query that these have hit its turn. */
-    void takeTurns(Hits hits, PartialSink sink, Helpers helpers) {
+    /** Gives each query that changes have hit its turn. */
+    void takeTurns(QueryGrids plans, PartialSink sink, Helpers helpers) {
+        takeTurns(plans.areaHits, 0, sink, helpers);
+        long left = own.settlement.budget.nanosLeft();
+        int threads = takeTurns(plans.nearestHits, recentSearchNanos, sink, helpers);
+        long searched = threads * (left - own.settlement.budget.nanosLeft());
+        // Searches that have used up their time wanted more.
+        recentSearchNanos = Math.max(own.settlement.budget.isSpent() ? 2 * searched : searched, recentSearchNanos / 2);
+    }
+
+    private int takeTurns(Hits hits, long searchedNanos, PartialSink sink, Helpers helpers) {
         hits.chain();
         int count = hits.awakeCount();
-        long nanos = (long) Settlement.HIT_NANOS * hits.size() + (long) TURN_NANOS * count;
+        long nanos = (long) Settlement.HIT_NANOS * hits.size() + (long) TURN_NANOS * count + searchedNanos;
         int threads = count < 2 ? 1 : Math.min(count, helpers.threadsFor(nanos));
         for (int thread = 0; count > 0 && thread < threads; thread++) {
             desk(thread).settlement.takers.begin(own.settlement.fleet.log.size());
@@ -46,6 +58,7 @@ final class Desks {
             share(count, threads, sink, helpers, (desk, from, to, results) -> desk.turns.take(hits, from, to, results));
         }
         hits.clear();
+        return threads;
     }
 
     /** Answers as many as each thread's budget allows, and at least the first. */

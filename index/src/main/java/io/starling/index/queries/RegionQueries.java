@@ -173,8 +173,7 @@ public final class RegionQueries {
         settlement.begin(snapshot);
         plans.matchChanges();
         settlement.budget.renew(upkeepNanos);
-        desks.takeTurns(plans.areaHits, sink, helpers);
-        desks.takeTurns(plans.nearestHits, sink, helpers);
+        desks.takeTurns(plans, sink, helpers);
         plans.improveSome();
         sleepers.wake(restarter);
         settlement.budget.renew(startingNanos);

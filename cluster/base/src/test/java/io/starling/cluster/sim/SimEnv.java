@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One actor's thread, and its way to the simulated clock, network and disk. */
 final class SimEnv extends SimThread implements Env {
     private static final int REMEMBERED_MESSAGES = 128;
-    private static final int LEDGER_THREADS = 3;
+    private static final int SHARING_THREADS = 3;
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Received(Envelope message, byte[] encoded) {}
@@ -50,7 +50,7 @@ final class SimEnv extends SimThread implements Env {
         this.self = self;
         flows = new Flows(self, this::execute, () -> Objects.requireNonNull(actor));
         this.random = world.random().split();
-        addHelpers(self.slot() == Address.FIRST_HOST || isLedger() ? node.machine().cores / 2 - 1 : 0);
+        addHelpers(sharesWork() ? node.machine().cores / 2 - 1 : 0);
     }
 
     void start(Actor constructed) {
@@ -213,18 +213,18 @@ final class SimEnv extends SimThread implements Env {
 
     @Override
     public int cores() {
-        return isLedger() && world.costs == null ? LEDGER_THREADS : 1;
+        return sharesWork() && world.costs == null ? SHARING_THREADS : 1;
     }
 
-    /** Simulated loads are too thin to be worth a helper. So a ledger gets each number of threads in turn, whatever its work. */
+    /** Simulated loads are too thin to be worth a helper. So a ledger or host gets each number of threads in turn, whatever its work. */
     @Override
     public int threadsFor(long workNanos) {
         shifts = (shifts + 1) % cores();
         return 1 + shifts;
     }
 
-    private boolean isLedger() {
-        return self.slot() == Address.LEDGER;
+    private boolean sharesWork() {
+        return self.slot() == Address.LEDGER || self.slot() == Address.FIRST_HOST;
     }
 
     @Override

@@ -47,6 +47,14 @@ final class QueryGatewayTest {
         goThroughFaults(seed, Rig.withActors(seed, OBJECTS, 4L << 30, 2));
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2})
+    void soDoThoseOfHostsOnRealThreads(long seed) {
+        var rig = Rig.withActors(seed, OBJECTS, 4L << 30, 2);
+        rig.realThreads = true;
+        goThroughFaults(seed, rig);
+    }
+
     private void goThroughFaults(long seed, Rig plain) {
         Rig rig = seed % 3 == 0 ? plain : plain.withTwins();
         CheckingSubscriber subscriber = watchMany(rig, seed % 2 == 0);

@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A real gateway, real hosts and real feeds, with a scripted ledger and sequencer. Nodes get views at their own pace. */
 final class Rig {
@@ -62,6 +63,9 @@ final class Rig {
 
     /** Whether the next views call each host's node a gateway too. */
     boolean hostsAreGateways;
+
+    /** Whether the hosts take helpers for however little work, and those are real threads. */
+    boolean realThreads;
 
     int changesPerCut = 12;
     int lostRegions;
@@ -215,6 +219,20 @@ final class Rig {
                                     }
 
                                     @Override
+                                    public int threadsFor(long workNanos) {
+                                        return realThreads ? env.threadsFor(workNanos) : 1;
+                                    }
+
+                                    @Override
+                                    public void inParallel(int jobs, int threads, Job job) {
+                                        if (realThreads) {
+                                            onRealThreads(jobs, threads, job);
+                                        } else {
+                                            env.inParallel(jobs, threads, job);
+                                        }
+                                    }
+
+                                    @Override
                                     public void send(Address to, Envelope message, Traffic traffic) {
                                         if (message.hasRegion() && slowFrames.merge(host, -1, Integer::sum) >= 0) {
                                             aheadNanos += millis(200);
@@ -224,6 +242,15 @@ final class Rig {
                                 },
                                 1,
                                 hostHeapBytes));
+    }
+
+    /** Each thread has the jobs that it has in the simulation, but they work at once. */
+    private static void onRealThreads(int jobs, int threads, Env.Job job) {
+        IntStream.range(0, threads).parallel().forEach(thread -> {
+            for (int number = thread; number < jobs; number += threads) {
+                job.run(number, thread);
+            }
+        });
     }
 
     Box firstBox() {

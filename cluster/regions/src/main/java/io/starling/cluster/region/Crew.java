@@ -37,6 +37,10 @@ final class Crew {
     private final Queue<Results> spareResults;
     private final RecentShare helpersCpu = new RecentShare(CPU_MEMORY_NANOS);
     private boolean pressed;
+
+    /** A simulation's work takes no time, so it asks for threads whatever the work. Elsewhere this is 1. */
+    private int leastThreads = 1;
+
     private long helpedNanos;
     private long countedNanos;
 
@@ -82,7 +86,7 @@ final class Crew {
     }
 
     private int threadsWorth(long nanos, int most) {
-        return (int) Math.max(1, Math.min(most, nanos / NANOS_PER_THREAD + (pressed ? 1 : 0)));
+        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, nanos / NANOS_PER_THREAD + (pressed ? 1 : 0))));
     }
 
     /** One thread's part in a shift. */
@@ -167,6 +171,7 @@ final class Crew {
             if (items.isEmpty()) {
                 return;
             }
+            leastThreads = env.threadsFor(0);
             int threads = threads();
             if (threads == 1) {
                 for (int number = 0; number < items.size(); number++) {

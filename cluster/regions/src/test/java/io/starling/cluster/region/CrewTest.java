@@ -44,6 +44,11 @@ class CrewTest {
             }
 
             @Override
+            public int threadsFor(long workNanos) {
+                return 1;
+            }
+
+            @Override
             public int cores() {
                 return cores;
             }
