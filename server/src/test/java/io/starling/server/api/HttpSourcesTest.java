@@ -24,7 +24,7 @@ class HttpSourcesTest {
                     .contains("256 bytes");
 
             post(served, "/v1/sources", half, 200);
-            assertThat(post(served, "/v1/query", QUERY, 200)).contains("'stale':true");
+            assertThat(post(served, "/v1/query", QUERY, 200)).contains("'stale':true,'staleBecause':{'cause':'source','sender':'q'}");
 
             assertThat(post(served, "/v1/sources/retire", "{'source':'p'}", 200))
                     .contains("'retired':false");
@@ -32,6 +32,23 @@ class HttpSourcesTest {
                     .contains("'retired':true");
             assertThat(post(served, "/v1/sources", half, 409)).contains("too old");
             assertThat(post(served, "/v1/query", QUERY, 200)).contains("'stale':false");
+        }
+    }
+
+    @Test
+    void aNamedWriteMakesItsOwnPlaceStaleAndNamesItsSender(@TempDir Path data) throws Exception {
+        try (var node = new OneNode(data);
+                var served = new Served(node.ports)) {
+            String write = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}";
+            String named = Served.rawPost("/v1/waiting/writes?ms=1000&givenUpMs=1", write)
+                    .replaceFirst("\r\n", "\r\nStarling-Client: %s\r\n");
+            assertThat(served.raw(named.formatted("x".repeat(65)))).contains("400", "at most 64");
+            assertThat(served.raw(named.formatted("dispatch"))).contains("{\"takenOver\":true}");
+
+            String elsewhere = "{'circle':{'lon':2,'lat':2,'meters':1000}}";
+            while (post(served, "/v1/query", elsewhere, 200).contains("'stale':true")) {}
+            assertThat(post(served, "/v1/query", QUERY, 200))
+                    .contains("'stale':true,'staleBecause':{'cause':'write','sender':'dispatch'", "'objects':[]");
         }
     }
 

@@ -2,7 +2,7 @@ package io.starling.cluster.timeline;
 
 /** Where a late write would put its object, or where that object is or has just been. */
 public final class Spot {
-    static final long OPEN = Long.MAX_VALUE;
+    public static final long OPEN = Long.MAX_VALUE;
 
     public final int lonE7;
     public final int latE7;
@@ -21,5 +21,9 @@ public final class Spot {
         this.id = id;
         this.sender = sender;
         this.triedNanos = triedNanos;
+    }
+
+    public boolean hasEnded() {
+        return until != OPEN;
     }
 }

@@ -33,6 +33,10 @@ final class Senders {
     boolean stale;
     long sieveBytes;
 
+    // Those that the victim's writes have sent.
+    int sieveMessages;
+    int listMessages;
+
     /** What the bystander's streams would know. */
     final Timeline timeline;
 
@@ -56,6 +60,10 @@ final class Senders {
             }
             settled = Math.max(settled, message.getCuts().getNotice().getSettled());
             sieveBytes += message.getSieve().getSerializedSize();
+            if (from.equals(new Address(victim, Address.WRITES))) {
+                sieveMessages += message.hasSieve() ? 1 : 0;
+                listMessages += message.hasLate() || message.getLedger().hasFollowOrders() ? 1 : 0;
+            }
             return message;
         });
         world.runFor(millis(200));

@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import io.starling.api.v1.Member;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.starling.api.v1.Write;
@@ -15,11 +16,13 @@ final class LateWrite {
                     (LateWrite write) -> write.question.ticket(), TicketBook.OLDEST_FIRST)
             .thenComparingLong(write -> write.number);
 
-    static final Comparator<LateWrite> FIRST_DUE = ((Comparator<LateWrite>)
-                    (one, other) -> Long.signum(one.dueNanos - other.dueNanos))
+    static final Comparator<LateWrite> FIRST_DUE = Comparator.comparing((LateWrite write) -> !write.hasChanged)
+            .thenComparing((one, other) -> Long.signum(one.dueNanos - other.dueNanos))
             .thenComparing(OLDEST_FIRST);
 
     private final long number;
+ private final long epoch;
+ private final long seq;
  final TicketBook.Question question;
     final String spaceName;
     final int space;
@@ -38,6 +41,9 @@ final class LateWrite {
 
     int attempts;
 
+ /** Its object shows signs of having it. Such a write is asked about first. */
+ boolean hasChanged;
+
     
 
     LateWrite(long number, String spaceName, TicketBook.Question question) {
@@ -47,11 +53,18 @@ final class LateWrite {
         byte[] bytes = question.write().row().toByteArray();
         var row = new Row();
         row.read(bytes, 0);
+ epoch = row.epoch;
+ seq = row.seq;
         space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
         int prefix = space == SpacePrefix.DEFAULT ? 0 : SpacePrefix.bytes(space).length;
         id = new String(bytes, row.idOffset + prefix, row.idLength - prefix, UTF_8);
         isPlain = row.op == Write.Op.UPDATE_VALUE || row.op == Write.Op.REMOVE_VALUE || row.op == Write.Op.MARK_VALUE;
         place = row.op == Write.Op.UPDATE_VALUE ? Place.of(row.lonE7, row.latE7) : Bulletins.ANYWHERE;
+    }
+
+    /** Whether it is a report, and its object has that or a later one. */
+    boolean isReachedBy(Member object) {
+        return place != Bulletins.ANYWHERE && (object.getEpoch() == epoch ? object.getSeq() >= seq : object.getEpoch() > epoch);
     }
 
     int bytes() {

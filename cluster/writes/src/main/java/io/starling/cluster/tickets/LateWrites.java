@@ -48,8 +48,10 @@ public final class LateWrites {
 
     private static final int PARTS_PER_TICK = 4;
 
-    /** It asks the ledger about more only while that finds them. */
+    /** It asks the ledger about more only while that finds them. Few of them may be about objects that have not changed. */
     private static final int QUESTIONS_PER_TICK = 64;
+
+    private static final int IDLE_QUESTIONS_PER_TICK = 4;
 
     private static final int QUESTIONS_PER_FIND = 4;
     private static final int MOST_QUESTIONS_PER_TICK = 4000;
@@ -255,7 +257,8 @@ public final class LateWrites {
     private void askSoon(Collection<LateWrite> ofOneObject) {
         for (LateWrite write : Iterables.limit(ofOneObject, QUESTIONS_PER_CHANGE)) {
             if (toAsk.remove(write)) {
-                write.dueNanos = env.nanos() - Freshness.LAPSE_NANOS;
+                write.dueNanos = env.nanos();
+ write.hasChanged = true;
                 write.attempts = 0;
                 toAsk.add(write);
             }
@@ -263,13 +266,18 @@ public final class LateWrites {
     }
 
     private void askWhatIsDue(long nowNanos) {
-        int most = Math.min(MOST_QUESTIONS_PER_TICK, QUESTIONS_PER_TICK + QUESTIONS_PER_FIND * finds);
- finds = 0;
- for (int left = most; left > 0 && !toAsk.isEmpty() && toAsk.first().dueNanos - nowNanos <= 0; left--) {
+        int earned = Math.min(MOST_QUESTIONS_PER_TICK, QUESTIONS_PER_FIND * finds);
+        finds = 0;
+        for (int asked = 0; !toAsk.isEmpty() && toAsk.first().dueNanos - nowNanos <= 0; asked++) {
             LateWrite write = toAsk.first();
+            if (asked >= earned + (write.hasChanged ? QUESTIONS_PER_TICK : IDLE_QUESTIONS_PER_TICK)) {
+                return;
+            }
             toAsk.remove(write);
             sieve.askOnce(write.spaceName, write.question, write.attempts);
-            write.dueNanos = nowNanos + (Sieve.TICK_NANOS << Math.min(MOST_DOUBLINGS, 2 * ++write.attempts));
+            // The first copy that is asked may be behind the one that told of the change.
+            write.hasChanged &= write.attempts == 0;
+            write.dueNanos = nowNanos + (Sieve.TICK_NANOS << Math.min(MOST_DOUBLINGS, 2 * write.attempts++));
             toAsk.add(write);
         }
     }

@@ -38,12 +38,12 @@ final class Whereabouts {
         @Override
         public void onSighting(Followed sighted, @Nullable Member before) {
             changed.add(this);
-            if (known) {
+            Member now = sighted.member();
+            if (known || (now != null && !writes.isEmpty() && writes.first().isReachedBy(now))) {
                 onChange.accept(writes);
-            } else {
-                known = true;
-                knownSubjects++;
             }
+            knownSubjects += known ? 0 : 1;
+            known = true;
         }
 
         @Override

@@ -19,7 +19,10 @@ final class Staleness {
     /** From this age of a listed write on, the stream keeps track of what it touches, and its pongs may pass it. */
     private static final long WATCHED_NANOS = Freshness.PROMISED_NANOS / 2;
 
-    private static final long LINGER_NANOS = 4 * Freshness.PROMISED_NANOS;
+    /** It stops so long after the last such write, or after all have turned stale anyway. */
+    private static final long LINGER_NANOS = 2 * Freshness.PROMISED_NANOS;
+
+    private static final int CAUSE_SAMPLES = 64;
 
     final Pings pings = new Pings();
 
@@ -64,7 +67,7 @@ final class Staleness {
     /** Begins a turn of the stream. Returns whether a query has turned stale at this snapshot, so that progress is due. */
     boolean review(Reaches reaches, long snapshot, long nowNanos) {
         Spots spots = timeline.lists.spotsOf(space);
-        boolean isNeeded = spots != null && spots.hasAnyBefore(nowNanos - WATCHED_NANOS);
+        boolean isNeeded = spots != null && spots.hasAnyBefore(nowNanos - WATCHED_NANOS) && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS);
         watchedNanos = isNeeded ? nowNanos : watchedNanos;
         if (touches != null && (!touches.spots.equals(spots) || nowNanos - watchedNanos > LINGER_NANOS)) {
             touches = null;
@@ -184,13 +187,14 @@ final class Staleness {
         told.or(marked);
     }
 
-    /** That of a write of the sender who has the most. */
+    /** That of a write of the sender who has the most, in a sample. */
     private StaleCause commonestCause(BitSet marked, long snapshot) {
         Touches all = Objects.requireNonNull(touches);
         long dueNanos = Objects.requireNonNull(leave).dueNanos();
         var counts = new Object2IntOpenHashMap<String>();
         Spot commonest = null;
-        for (int number = marked.nextSetBit(0); number >= 0; number = marked.nextSetBit(number + 1)) {
+        int step = marked.cardinality() <= CAUSE_SAMPLES ? 1 : marked.length() / CAUSE_SAMPLES;
+        for (int number = marked.nextSetBit(0); number >= 0; number = marked.nextSetBit(number + step)) {
             Spot spot = Objects.requireNonNull(all.spotOf(number, snapshot, dueNanos));
             int count = counts.addTo(spot.sender, 1) + 1;
             commonest = commonest == null || count > counts.getInt(commonest.sender) ? spot : commonest;

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * is new or reaches farther, and all are held against each new batch of spots.
  */
 final class Touches {
-    /** So that to search again for those that are touched takes a small part of the thread. */
-    private static final long REST_NANOS_PER_QUERY = 5_000;
+    /** So that to search again for those whose spots have ended takes a small part of the thread. */
+    private static final long REST_NANOS_PER_SEARCH = 20_000;
+
+    private static final long REST_NANOS_PER_LOOK = 1_000;
 
     private static final class Entry {
         Extent extent;
@@ -44,10 +46,13 @@ final class Touches {
     private final Reaches reaches;
     private final List<@Nullable Entry> entries = new ArrayList<>();
     private final BitSet touched = new BitSet();
+    /** Those of them with a spot that is due and one that has not ended, so that they need no look at each progress. */
+    private final BitSet firm = new BitSet();
+
     private final Touch touch = new Touch();
     private long batch;
     private long endings;
-    private long searchedNanos;
+    private long restsUntilNanos;
     private long lapNanos;
 
     Touches(Spots spots, Reaches reaches, long from, long nowNanos) {
@@ -56,8 +61,7 @@ final class Touches {
         this.from = from;
         batch = spots.batch();
         endings = spots.endings();
-        searchedNanos = nowNanos;
-        lapNanos = nowNanos;
+        restsUntilNanos = nowNanos; lapNanos = nowNanos;
         reaches.answered.stream().forEach(this::onReach);
     }
 
@@ -82,8 +86,7 @@ final class Touches {
 
     void forget(int number) {
         if (number < entries.size()) {
-            entries.set(number, null);
-            touched.clear(number);
+            entries.set(number, null); touched.clear(number); firm.clear(number);
         }
     }
 
@@ -101,11 +104,13 @@ final class Touches {
             }
             batch = spots.batch();
         }
-        if (endings != spots.endings() && nowNanos - searchedNanos >= REST_NANOS_PER_QUERY * touched.cardinality()) {
-            endings = spots.endings();
-            searchedNanos = nowNanos;
+        if (endings != spots.endings() && nowNanos - restsUntilNanos >= 0) { endings = spots.endings(); restsUntilNanos = nowNanos + REST_NANOS_PER_LOOK * touched.cardinality();
             for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
-                searchAnew(number);
+                Entry entry = entries.get(number);
+                if (entry != null && entry.oldest != null && entry.oldest.hasEnded()) {
+                    searchAnew(number);
+                    restsUntilNanos += REST_NANOS_PER_SEARCH;
+                }
             }
         }
     }
@@ -119,14 +124,18 @@ final class Touches {
                 : null;
     }
 
-    /** All that have one. */
+    /** All that have one. The time never goes back from one call to the next. */
     BitSet at(long snapshot, long dueNanos) {
-        var numbers = new BitSet(touched.length());
-        for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
-            if (spotOf(number, snapshot, dueNanos) != null) {
-                numbers.set(number);
+        BitSet numbers = (BitSet) touched.clone();
+        numbers.andNot(firm);
+        for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+            if (spotOf(number, Spot.OPEN - 1, dueNanos) != null) {
+                firm.set(number);
+            } else if (spotOf(number, snapshot, dueNanos) == null) {
+                numbers.clear(number);
             }
         }
+        numbers.or(firm);
         return numbers;
     }
 
@@ -149,8 +158,7 @@ final class Touches {
 
     private void searchAnew(int number) {
         Entry entry = entries.get(number);
-        touched.clear(number);
-        if (entry != null) {
+        touched.clear(number); firm.clear(number); if (entry != null) {
             entry.oldest = null;
             entry.until = 0;
             search(number, entry, 0);
