@@ -24,7 +24,8 @@ class HttpSourcesTest {
                     .contains("256 bytes");
 
             post(served, "/v1/sources", half, 200);
-            assertThat(post(served, "/v1/query", QUERY, 200)).contains("'stale':true,'staleBecause':{'cause':'source','sender':'q'}");
+            assertThat(post(served, "/v1/query", QUERY, 200))
+                    .contains("'stale':true,'staleBecause':{'cause':'source','sender':'q'}");
 
             assertThat(post(served, "/v1/sources/retire", "{'source':'p'}", 200))
                     .contains("'retired':false");

@@ -1,8 +1,8 @@
 package io.starling.cluster.tickets;
 
-import io.starling.api.v1.Member;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.starling.api.v1.Member;
 import io.starling.api.v1.Write;
 import io.starling.cluster.rows.Row;
 import io.starling.model.SpacePrefix;
@@ -21,9 +21,9 @@ final class LateWrite {
             .thenComparing(OLDEST_FIRST);
 
     private final long number;
- private final long epoch;
- private final long seq;
- final TicketBook.Question question;
+    private final long epoch;
+    private final long seq;
+    final TicketBook.Question question;
     final String spaceName;
     final int space;
     final String id;
@@ -41,20 +41,18 @@ final class LateWrite {
 
     int attempts;
 
- /** Its object shows signs of having it. Such a write is asked about first. */
- boolean hasChanged;
-
-    
+    /** Its object shows signs of having it. Such a write is asked about first. */
+    boolean hasChanged;
 
     LateWrite(long number, String spaceName, TicketBook.Question question) {
- this.number = number;
+        this.number = number;
         this.question = question;
         this.spaceName = spaceName;
         byte[] bytes = question.write().row().toByteArray();
         var row = new Row();
         row.read(bytes, 0);
- epoch = row.epoch;
- seq = row.seq;
+        epoch = row.epoch;
+        seq = row.seq;
         space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
         int prefix = space == SpacePrefix.DEFAULT ? 0 : SpacePrefix.bytes(space).length;
         id = new String(bytes, row.idOffset + prefix, row.idLength - prefix, UTF_8);
@@ -64,7 +62,8 @@ final class LateWrite {
 
     /** Whether it is a report, and its object has that or a later one. */
     boolean isReachedBy(Member object) {
-        return place != Bulletins.ANYWHERE && (object.getEpoch() == epoch ? object.getSeq() >= seq : object.getEpoch() > epoch);
+        return place != Bulletins.ANYWHERE
+                && (object.getEpoch() == epoch ? object.getSeq() >= seq : object.getEpoch() > epoch);
     }
 
     int bytes() {

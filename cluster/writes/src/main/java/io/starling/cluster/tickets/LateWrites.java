@@ -1,6 +1,5 @@
 package io.starling.cluster.tickets;
 
-import java.util.stream.Collectors;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * A gateway's list of the writes that have failed at it or were named to it, and are about to be overdue. The gateways' queries
@@ -96,8 +96,8 @@ public final class LateWrites {
 
     private final Set<Address> askers = new LinkedHashSet<>();
     private int finds;
- private long numbered;
- private long bytes;
+    private long numbered;
+    private long bytes;
     private long allowedBytes;
     private long earnedNanos;
     private long cutNanos;
@@ -173,7 +173,8 @@ public final class LateWrites {
             return leaves;
         });
         if (env.level().current() >= Level.SEVEN && now - cutNanos < Freshness.GRACE_NANOS) {
-            takeMore(spaces.stream().filter(space -> !beyond.contains(space)).toList(), now); }
+            takeMore(spaces.stream().filter(space -> !beyond.contains(space)).toList(), now);
+        }
         if (bytes > 0) {
             askWhatIsDue(now);
             if (now - keptNanos >= KEEP_NANOS) {
@@ -188,7 +189,7 @@ public final class LateWrites {
         long ticks = Math.min(TICKS_PER_FILLING, (nowNanos - earnedNanos + Sieve.TICK_NANOS / 2) / Sieve.TICK_NANOS);
         earnedNanos = nowNanos;
         allowedBytes = Math.min(mostBytes, allowedBytes + ticks * mostBytes / TICKS_PER_FILLING);
-        }
+    }
 
     private long roomBytes() {
         return Math.min(allowedBytes, mostBytes - bytes);
@@ -199,8 +200,7 @@ public final class LateWrites {
         for (String space : spaces) {
             // To list only some would keep nothing fresh, so an overload costs nothing here.
             while (bytes - before < mostBytes / PARTS_PER_TICK && !voice.book.isStaleAnyway(space)) {
-                List<Question> missing = voice.book.takeForList(
-                        space, nowNanos - Freshness.LISTED_NANOS, roomBytes());
+                List<Question> missing = voice.book.takeForList(space, nowNanos - Freshness.LISTED_NANOS, roomBytes());
                 if (missing.isEmpty()) {
                     break;
                 }
@@ -214,10 +214,14 @@ public final class LateWrites {
     }
 
     private void take(String space, List<Question> missing, long nowNanos) {
-        List<LateWrite> writes = missing.stream().map(each -> new LateWrite(++numbered, space, each)).toList();
+        List<LateWrite> writes = missing.stream()
+                .map(each -> new LateWrite(++numbered, space, each))
+                .toList();
         int number = writes.get(0).space;
         if (!writes.stream().allMatch(write -> write.isPlain)
-                || accounts.named(space).filter(account -> account.number == number).isEmpty()) {
+                || accounts.named(space)
+                        .filter(account -> account.number == number)
+                        .isEmpty()) {
             return;
         }
         Map<Integer, LateWrite> byIndex = new TreeMap<>();
@@ -238,8 +242,9 @@ public final class LateWrites {
     private void onFound(Question question) {
         Taken taken = tickets.get(question.ticket());
         LateWrite write = taken == null ? null : taken.writes.remove(question.index());
-        if (write != null) { finds++;
- leave(write);
+        if (write != null) {
+            finds++;
+            leave(write);
         }
     }
 
@@ -258,7 +263,7 @@ public final class LateWrites {
         for (LateWrite write : Iterables.limit(ofOneObject, QUESTIONS_PER_CHANGE)) {
             if (toAsk.remove(write)) {
                 write.dueNanos = env.nanos();
- write.hasChanged = true;
+                write.hasChanged = true;
                 write.attempts = 0;
                 toAsk.add(write);
             }
@@ -298,7 +303,8 @@ public final class LateWrites {
                 .setSerial(bulletins.send(whereabouts.through()));
         unsent.stream()
                 .filter(taken -> tickets.containsKey(taken.ticket))
-                .forEach(taken -> sent.put(taken.ticket, edition.setSpace(taken.spaceNumber).build()));
+                .forEach(taken -> sent.put(
+                        taken.ticket, edition.setSpace(taken.spaceNumber).build()));
         unsent.clear();
         if (!askers.isEmpty()) {
             bulletins.sendWhole(askers);
@@ -314,7 +320,9 @@ public final class LateWrites {
             }
         }
         long before = bytes;
-        while (!leaving.isEmpty() && leaving.element().snapshot != 0 && leaving.element().snapshot <= whereabouts.through()) {
+        while (!leaving.isEmpty()
+                && leaving.element().snapshot != 0
+                && leaving.element().snapshot <= whereabouts.through()) {
             Leaving some = leaving.remove();
             for (LateWrite write : some.writes) {
                 bulletins.end(write.spot, some.snapshot);

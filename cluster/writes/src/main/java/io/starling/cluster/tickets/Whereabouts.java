@@ -125,7 +125,10 @@ final class Whereabouts {
             Member member = subject.known && !subject.writes.isEmpty() ? subject.object.member() : null;
             long place = member == null ? Bulletins.ANYWHERE : Place.of(member.getLonE7(), member.getLatE7());
             Bulletins.Spot before = subject.spot;
-            if (member == null || before == null || before.place() != place || !before.write().equals(subject.writes.first())) {
+            if (member == null
+                    || before == null
+                    || before.place() != place
+                    || !before.write().equals(subject.writes.first())) {
                 bulletins.end(before, endedBy());
                 subject.spot = member == null ? null : bulletins.begin(place, subject.writes.first());
             }

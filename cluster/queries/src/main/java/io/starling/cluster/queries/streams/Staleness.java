@@ -64,10 +64,17 @@ final class Staleness {
         }
     }
 
+    /** If so, the stream should leave this turn out. */
+    boolean pauses(long nowNanos) {
+        return touches != null && touches.pauses(nowNanos);
+    }
+
     /** Begins a turn of the stream. Returns whether a query has turned stale at this snapshot, so that progress is due. */
     boolean review(Reaches reaches, long snapshot, long nowNanos) {
         Spots spots = timeline.lists.spotsOf(space);
-        boolean isNeeded = spots != null && spots.hasAnyBefore(nowNanos - WATCHED_NANOS) && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS);
+        boolean isNeeded = spots != null
+                && spots.hasAnyBefore(nowNanos - WATCHED_NANOS)
+                && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS);
         watchedNanos = isNeeded ? nowNanos : watchedNanos;
         if (touches != null && (!touches.spots.equals(spots) || nowNanos - watchedNanos > LINGER_NANOS)) {
             touches = null;
@@ -91,7 +98,8 @@ final class Staleness {
 
     /** A write counts sooner than it must if the subscriber's pong would otherwise get too old, since then all would be stale. */
     private Leave nextLeave(long from, long nowNanos) {
-        Leave least = timeline.leave(space, leave(nowNanos).dueNanos(), nowNanos).startingAt(from);
+        Leave least =
+                timeline.leave(space, leave(nowNanos).dueNanos(), nowNanos).startingAt(from);
         long pingNanos = pings.firstSince(nowNanos - Freshness.AWAITED_NANOS).orElse(least.dueNanos());
         if (pingNanos - least.dueNanos() <= 0
                 || nowNanos - pingNanos < WATCHED_NANOS
@@ -107,7 +115,9 @@ final class Staleness {
         if (leave == null) {
             return strict;
         }
-        return leave.dueNanos() - strict.dueNanos() >= 0 ? leave : new Leave(strict.dueNanos(), leave.from(), leave.through());
+        return leave.dueNanos() - strict.dueNanos() >= 0
+                ? leave
+                : new Leave(strict.dueNanos(), leave.from(), leave.through());
     }
 
     /** Later results wait for the lists. */
@@ -142,8 +152,6 @@ final class Staleness {
         told.clear(number);
         return null;
     }
-
-    
 
     StaleCause causeOf(Spot spot) {
         return Causes.write(spot, showsIds);

@@ -1,7 +1,5 @@
 package io.starling.cluster.queries.streams;
 
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.GatewayStatus;
@@ -23,8 +21,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import org.slf4j.Logger;
@@ -303,6 +303,9 @@ public final class Streams {
             return;
         }
         Outlet outlet = stream.outlet;
+        if (outlet.staleness.pauses(nowNanos)) {
+            return;
+        }
         boolean wasSlow = outlet.isSlow();
         outlet.checkBacklog(stream.queries(), stream.wantsMoves, nowNanos);
         if (outlet.isSlow() && !wasSlow) {

@@ -8,6 +8,7 @@ import io.starling.cluster.timeline.Touch;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,16 @@ final class Touches {
 
     private static final long REST_NANOS_PER_LOOK = 1_000;
 
+    /** The same for new spots, for which the whole stream waits. */
+    private static final long MOST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+    private static final long PAUSE_NANOS_PER_QUERY = 50;
+
     private static final class Entry {
         Extent extent;
 
-        // A spot may come after the results that it bears on. So the extent is for the farthest reach of the last lap and this one.
+        // A spot may come after the results that it bears on. So the extent is for the farthest reach of the last lap
+        // and this one.
         float meters;
         float lapMeters;
 
@@ -46,13 +53,14 @@ final class Touches {
     private final Reaches reaches;
     private final List<@Nullable Entry> entries = new ArrayList<>();
     private final BitSet touched = new BitSet();
-    /** Those of them with a spot that is due and one that has not ended, so that they need no look at each progress. */
+    /** Those of them with a spot that is due and one that has not ended, so that they need no look until a spot ends. */
     private final BitSet firm = new BitSet();
 
     private final Touch touch = new Touch();
     private long batch;
     private long endings;
     private long restsUntilNanos;
+    private long pausesUntilNanos;
     private long lapNanos;
 
     Touches(Spots spots, Reaches reaches, long from, long nowNanos) {
@@ -61,7 +69,9 @@ final class Touches {
         this.from = from;
         batch = spots.batch();
         endings = spots.endings();
-        restsUntilNanos = nowNanos; lapNanos = nowNanos;
+        restsUntilNanos = nowNanos;
+        pausesUntilNanos = nowNanos;
+        lapNanos = nowNanos;
         reaches.answered.stream().forEach(this::onReach);
     }
 
@@ -86,8 +96,15 @@ final class Touches {
 
     void forget(int number) {
         if (number < entries.size()) {
-            entries.set(number, null); touched.clear(number); firm.clear(number);
+            entries.set(number, null);
+            touched.clear(number);
+            firm.clear(number);
         }
+    }
+
+    /** Whether new spots should gather for a little longer, since the last ones took much work. */
+    boolean pauses(long nowNanos) {
+        return batch != spots.batch() && pausesUntilNanos - nowNanos > 0;
     }
 
     void review(long nowNanos) {
@@ -96,15 +113,20 @@ final class Touches {
             beginLap();
         }
         if (batch != spots.batch()) {
-            for (int number = 0; number < entries.size(); number++) {
+            long pauseNanos = PAUSE_NANOS_PER_QUERY * entries.size();
+            for (int number = firm.nextClearBit(0); number < entries.size(); number = firm.nextClearBit(number + 1)) {
                 Entry entry = entries.get(number);
                 if (entry != null && spots.reach(entry.extent.bounds(), batch)) {
                     search(number, entry, batch);
+                    pauseNanos += REST_NANOS_PER_SEARCH;
                 }
             }
+            pausesUntilNanos = nowNanos + Math.min(MOST_PAUSE_NANOS, pauseNanos);
             batch = spots.batch();
         }
-        if (endings != spots.endings() && nowNanos - restsUntilNanos >= 0) { endings = spots.endings(); restsUntilNanos = nowNanos + REST_NANOS_PER_LOOK * touched.cardinality();
+        if (endings != spots.endings() && nowNanos - restsUntilNanos >= 0) {
+            endings = spots.endings();
+            restsUntilNanos = nowNanos + REST_NANOS_PER_LOOK * touched.cardinality();
             for (int number = touched.nextSetBit(0); number >= 0; number = touched.nextSetBit(number + 1)) {
                 Entry entry = entries.get(number);
                 if (entry != null && entry.oldest != null && entry.oldest.hasEnded()) {
@@ -158,7 +180,9 @@ final class Touches {
 
     private void searchAnew(int number) {
         Entry entry = entries.get(number);
-        touched.clear(number); firm.clear(number); if (entry != null) {
+        touched.clear(number);
+        firm.clear(number);
+        if (entry != null) {
             entry.oldest = null;
             entry.until = 0;
             search(number, entry, 0);
@@ -169,7 +193,8 @@ final class Touches {
         spots.search(entry.extent, afterBatch, from, touch);
         Spot found = touch.oldest;
         if (found != null) {
-            entry.oldest = entry.oldest == null || found.triedNanos - entry.oldest.triedNanos < 0 ? found : entry.oldest;
+            entry.oldest =
+                    entry.oldest == null || found.triedNanos - entry.oldest.triedNanos < 0 ? found : entry.oldest;
             entry.until = Math.max(entry.until, touch.until);
             touched.set(number);
         }
