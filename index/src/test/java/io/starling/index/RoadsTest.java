@@ -100,6 +100,32 @@ class RoadsTest {
     }
 
     @Test
+    void aFloodOfDearQueriesDelaysNoCheaperOneAndSomeOfItIsAnswered() {
+        var region = new CheckedRegion(Box.GLOBE);
+        var roads = new ByRoad(LARGE);
+        placeOneCarFarOff(region);
+        long near = corner(700);
+        region.put(Report.still(2, Place.lon(near), Place.lat(near), 1, "free"), false);
+        Query.Builder dear = query(LARGE, corner(100), 5, 0, 1800);
+        dear.getFilterBuilder().addNone("free");
+        Query.Builder middling = query(LARGE, corner(100), 1, 0, 1800);
+        middling.getFilterBuilder().addAll("free");
+        List<Long> cheaper = new ArrayList<>();
+        for (int round = 0; round < 30; round++) {
+            for (int i = 0; i < 20; i++) {
+                region.watch(dear.build(), ANY_REACH, roads);
+            }
+            if (round >= 25) {
+                cheaper.add(region.watch(middling.build(), ANY_REACH, roads));
+            }
+            region.settle(snapshot += 8_000, 1_000_000, 1_000_000);
+            assertThat(cheaper).allMatch(tag -> region.subscribers.get(tag).count == 1);
+        }
+        assertThat(region.index.cost(region.subscribers.get(cheaper.get(0)).handle).bytes()).isGreaterThan(10_000);
+        assertThat(region.subscribers.values()).filteredOn(each -> each.complete).hasSizeGreaterThan(cheaper.size() + 3);
+    }
+
+    @Test
     void aRegionWithoutMatchesGrowsNoTree() {
         var region = new CheckedRegion(Box.GLOBE);
         placeOneCarFarOff(region);

@@ -78,6 +78,11 @@ public final class Tree {
         return bounds.isEmpty() ? -1 : bounds.topInt();
     }
 
+    /** How many it has reached. */
+    public int arcs() {
+        return labels.size();
+    }
+
     public long bytes() {
         return BYTES + (long) BYTES_PER_ARC * labels.size();
     }

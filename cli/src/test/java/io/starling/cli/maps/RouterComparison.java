@@ -37,9 +37,10 @@ public final class RouterComparison {
                     .setProfile("car")
                     .setSnapPreventions(List.of())
                     .setCustomModel(new CustomModel().setDistanceInfluence(0.0)));
+            // Its weight is seconds here. Its time leaves out the U-turns that the weight counts.
             double seconds = theirs.hasErrors()
                     ? Double.POSITIVE_INFINITY
-                    : theirs.getBest().getTime() / 1e3;
+                    : theirs.getBest().getRouteWeight();
             double ours = trips.cost(from.lon, from.lat, to.lon, to.lat);
             if (Math.min(seconds, ours) < 1_790) {
                 gaps[trip] = Math.abs(ours - seconds);

@@ -48,6 +48,7 @@ public final class RegionQueries {
     private final Desk own;
     private final Pasts pasts;
     private final Sleepers sleepers;
+    private final Trees trees;
     private final IntConsumer restarter = this::restart;
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
@@ -75,6 +76,7 @@ public final class RegionQueries {
         own = new Desk(settlement, plans, this::putOff);
         desks = new Desks(own, () -> new Desk(settlement.forAnotherDesk(), plans, this::putOff));
         sleepers = new Sleepers(fleet.tagLists);
+        trees = new Trees(table);
         pasts = new Pasts(fleet);
     }
 
@@ -88,7 +90,7 @@ public final class RegionQueries {
     }
 
     public boolean hasWork() {
-        return !waiting.isEmpty() || !wide.isEmpty() || !gathering.isEmpty();
+        return !waiting.isEmpty() || !wide.isEmpty() || !gathering.isEmpty() || !trees.isEmpty();
     }
 
     /** Each subscriber's share of what the query takes. */
@@ -189,6 +191,9 @@ public final class RegionQueries {
             startNext(wide, false, sink);
         }
         gatherPieces(sink);
+        for (boolean first = true; !trees.isEmpty() && (first || !settlement.isSpent()); ) {
+            first &= !trees.giveTurn(queue -> startNext(queue, sink));
+        }
         own.errands.finish();
         settlement.writer.flush(sink);
         fleet.logChanges(grids() > 0);
@@ -294,6 +299,9 @@ public final class RegionQueries {
             return new Start(area, othersWait, pasts.since(area.since, settlement.budget));
         }
         var near = (NearestQuery) query;
+        if (near.road != null && !trees.owns(queue) && trees.add(near)) {
+            return null;
+        }
         if (othersWait && !near.live && isDear(near)) {
             wide.add(near.number);
             return null;
@@ -353,7 +361,6 @@ public final class RegionQueries {
 
     private static boolean isDear(NearestQuery query) {
         return query.k > USUAL_K
-                || (query.road != null && query.road.isLarge())
                 || query.filter.alternatives.length > USUAL_ALTERNATIVES;
     }
 
@@ -410,6 +417,7 @@ public final class RegionQueries {
         if (!wide.isEmpty()) {
             wide.remove(query.number);
         }
+        trees.remove(query.number);
         waiting.add(query.number);
     }
 
@@ -430,6 +438,7 @@ public final class RegionQueries {
         plans.release(query);
         waiting.remove(query.number);
         wide.remove(query.number);
+        trees.remove(query.number);
         table.remove(query);
     }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures objects for one nearest query by road. What it gives as their distance is their {@linkplain Metric#span span}. */
 final class RoadRuler {
-    /** A tree that takes more is large for the room, and its query waits behind the others. */
-    private static final int USUAL_BYTES = 16 << 10;
+    /** A tree with so many is large: for the room, and for the order of the searches. */
+    static final int USUAL_ARCS = 256;
 
     final Metric metric;
 
@@ -79,7 +79,11 @@ final class RoadRuler {
     }
 
     boolean isLarge() {
-        return chargedBytes > USUAL_BYTES;
+        return arcs() >= USUAL_ARCS;
+    }
+
+    int arcs() {
+        return tree == null ? 0 : tree.arcs();
     }
 
     long bytes() {

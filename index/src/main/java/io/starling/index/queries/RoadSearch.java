@@ -16,12 +16,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 final class RoadSearch {
     // The prices of work, in nanoseconds.
-    private static final int ARC_NANOS = 150;
+    private static final int ARC_NANOS = 200;
     private static final int SNAP_NANOS = 500;
     private static final int COST_NANOS = 50;
 
-    /** A tree grows by so many arcs between two looks at the budget. A usual one needs far fewer. */
-    private static final int ARCS_PER_STEP = 1_000;
+    /** A tree grows by so many arcs between two looks at the budget. */
+    private static final int ARCS_PER_STEP = RoadRuler.USUAL_ARCS;
 
     private static final int KEPT = 1 << 10;
 
@@ -68,11 +68,14 @@ final class RoadSearch {
     }
 
     private boolean takeRings(NearestQuery query, RoadRuler ruler) {
+        boolean wasLarge = ruler.isLarge();
         int steps = 0;
         for (int ring = 0; hasMatchLeft(query, ruler); ring++) {
             Tree tree = ruler.tree();
             while (tree.rings() <= ring) {
-                if ((steps >= ARCS_PER_STEP && settlement.budget.isSpent()) || ruler.lacksRoom()) {
+                // One that has just become large must take its place among the others.
+ boolean yields = wasLarge ? steps >= 4 * ARCS_PER_STEP && settlement.budget.isSpent() : ruler.isLarge();
+ if (yields || ruler.lacksRoom()) {
                     return false;
                 }
                 int arcs = ruler.grow(ARCS_PER_STEP);
@@ -83,7 +86,9 @@ final class RoadSearch {
             while (leaves.mayHaveMoreWithin(radius) && readLeaf(query, ruler)) {}
             rank(query, ruler, tree.bound(ring));
             double span = ruler.metric.span(tree.bound(ring));
-            if (ranking.size(query.row) >= query.k || span >= query.limitMeters) {
+            // Spare candidates save later searches, but are not worth a large tree.
+ int enough = ruler.isLarge() ? query.k : query.wanted;
+ if (ranking.size(query.row) >= enough || span >= query.limitMeters) {
                 if (ranking.guard(query.row) == Ranking.SEES_ALL) {
                     ranking.setKnownMeters(query.row, span);
                 }

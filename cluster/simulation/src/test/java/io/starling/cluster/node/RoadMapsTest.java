@@ -226,8 +226,10 @@ class RoadMapsTest {
         start(3);
         taxis.placeAll(at("a"));
         assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
+        cluster.leaveOnly();
         cluster.names.forEach(node -> world.node(node).mapFolder().delete(hash(FIRST) + ".map"));
-        world.runFor(millis(40_000));
+        cluster.names.forEach(cluster::start);
+        world.runFor(millis(30_000));
         assertThat(list("a").getMaps(0).getLost()).isTrue();
         assertThat(status().getProblemsList()).anyMatch(line -> line.contains("No running node has the map city"));
         assertThat(taxis.put(at("a"), "other", 0, SECOND.map.file())).isEqualTo("done");

@@ -54,12 +54,12 @@ final class Reach {
     /**
      * The reach for a new part in this box. The query's own region is searched whole, which costs no more than k members
      * and never needs widening. So are all after too few members were found, so that the try tells how far to look next.
+     * Neither holds by road, where a search costs as much as it reaches.
      */
     static double ofPart(Plan plan, Box box) {
         boolean whole = plan.parts == 1
-                || plan.blindTries > 0
                 || plan.idealMeters >= plan.search.limitMeters
-                || box.contains(plan.lonE7, plan.latE7);
+                || (!plan.search.byRoad && (plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
         return whole ? Double.POSITIVE_INFINITY : plan.idealMeters;
     }
 

@@ -59,6 +59,7 @@ public final class Search {
     final double aheadSeconds;
     final boolean moves;
     final boolean counts;
+    final boolean byRoad;
 
     /** As {@link Extent#isPlain}. */
     final boolean isPlain;
@@ -78,6 +79,7 @@ public final class Search {
         this.moves = moves;
         space = SpacePrefix.spaceOf(query.getFilter());
         counts = query.getCount();
+        byRoad = query.getNearest().hasRoad();
  isPlain = Extent.isPlain(query);
         byIds = query.hasIds() ? query : null;
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
