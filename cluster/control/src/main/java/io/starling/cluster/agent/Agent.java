@@ -271,7 +271,10 @@ public final class Agent implements Actor {
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());
             sourcesFile.save(next.getSources());
-            maps.onOrders(next.getMaps());
+            // Only to a member does a poll without orders say that there are no maps.
+            if (next.hasMaps() || view.get().getVersion() != 0) {
+                maps.onOrders(next.getMaps());
+            }
             if (next.hasDrained()) {
                 drainFile.onWord(border.cluster(), next.getDrained());
             }
