@@ -121,8 +121,13 @@ class RoadsTest {
             region.settle(snapshot += 8_000, 1_000_000, 1_000_000);
             assertThat(cheaper).allMatch(tag -> region.subscribers.get(tag).count == 1);
         }
-        assertThat(region.index.cost(region.subscribers.get(cheaper.get(0)).handle).bytes()).isGreaterThan(10_000);
-        assertThat(region.subscribers.values()).filteredOn(each -> each.complete).hasSizeGreaterThan(cheaper.size() + 3);
+        assertThat(region.index
+                        .cost(region.subscribers.get(cheaper.get(0)).handle)
+                        .bytes())
+                .isGreaterThan(10_000);
+        assertThat(region.subscribers.values())
+                .filteredOn(each -> each.complete)
+                .hasSizeGreaterThan(cheaper.size() + 3);
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -44,7 +45,10 @@ public final class Extract {
         }
     }
 
-    static GraphHopper read(Path file, Profile profile, Path scratch) {
+    static GraphHopper read(Path file, Profile profile, Path scratch) throws IOException {
+        // GraphHopper knows plain XML only by an ending in small letters.
+        Path link = Files.createSymbolicLink(
+                scratch.resolve(file.getFileName().toString().toLowerCase(Locale.ROOT)), file.toAbsolutePath());
         var rules = new com.graphhopper.config.Profile(profile.word())
                 .setCustomModel(GHUtility.loadCustomModelFromJar(profile.word() + ".json"));
         if (profile == Profile.CAR) {
@@ -52,9 +56,9 @@ public final class Extract {
         }
         var config = new GraphHopperConfig()
                 .setProfiles(List.of(rules))
-                .putObject("datareader.file", file.toString())
+                .putObject("datareader.file", link.toString())
                 .putObject("datareader.instructions", false)
-                .putObject("graph.location", scratch.toString())
+                .putObject("graph.location", scratch.resolve("graph.d").toString())
                 .putObject("graph.dataaccess.default_type", "RAM")
                 .putObject(
                         "import.osm.ignored_highways",

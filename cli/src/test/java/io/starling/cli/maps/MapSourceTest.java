@@ -62,6 +62,7 @@ class MapSourceTest {
     @Test
     void aPackedOrBuiltFileGivesTheSameMap() throws IOException {
         RoadMap map = read(RiverTown.xml(""), Profile.CAR);
+        assertThat(read("OTHER.OSM", RiverTown.xml("").getBytes(UTF_8)).hash()).isEqualTo(map.hash());
         assertThat(read("town.osm.gz", gzipped()).hash()).isEqualTo(map.hash());
         assertThat(read("town.map", ByteString.copyFrom(map.file()).toByteArray())
                         .hash())

@@ -360,8 +360,7 @@ public final class RegionQueries {
     }
 
     private static boolean isDear(NearestQuery query) {
-        return query.k > USUAL_K
-                || query.filter.alternatives.length > USUAL_ALTERNATIVES;
+        return query.k > USUAL_K || query.filter.alternatives.length > USUAL_ALTERNATIVES;
     }
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */

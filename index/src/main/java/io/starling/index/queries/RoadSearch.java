@@ -74,8 +74,8 @@ final class RoadSearch {
             Tree tree = ruler.tree();
             while (tree.rings() <= ring) {
                 // One that has just become large must take its place among the others.
- boolean yields = wasLarge ? steps >= 4 * ARCS_PER_STEP && settlement.budget.isSpent() : ruler.isLarge();
- if (yields || ruler.lacksRoom()) {
+                boolean yields = wasLarge ? steps >= 4 * ARCS_PER_STEP && settlement.budget.isSpent() : ruler.isLarge();
+                if (yields || ruler.lacksRoom()) {
                     return false;
                 }
                 int arcs = ruler.grow(ARCS_PER_STEP);
@@ -87,8 +87,8 @@ final class RoadSearch {
             rank(query, ruler, tree.bound(ring));
             double span = ruler.metric.span(tree.bound(ring));
             // Spare candidates save later searches, but are not worth a large tree.
- int enough = ruler.isLarge() ? query.k : query.wanted;
- if (ranking.size(query.row) >= enough || span >= query.limitMeters) {
+            int enough = ruler.isLarge() ? query.k : query.wanted;
+            if (ranking.size(query.row) >= enough || span >= query.limitMeters) {
                 if (ranking.guard(query.row) == Ranking.SEES_ALL) {
                     ranking.setKnownMeters(query.row, span);
                 }

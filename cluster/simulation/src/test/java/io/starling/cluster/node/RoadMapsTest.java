@@ -98,7 +98,8 @@ class RoadMapsTest {
         world.node("a").wipe();
         cluster.start("a");
         // It must never say that there is no such map.
-        assertThat(world.runUntil(() -> at("a").maps().find(Taxis.MAP).isPresent(), millis(10_000))).isTrue();
+        assertThat(world.runUntil(() -> at("a").maps().find(Taxis.MAP).isPresent(), millis(10_000)))
+                .isTrue();
         world.node("c").mapFolder().corrupt(new SplittableRandom(2));
         world.runFor(millis(15_000));
         for (String node : cluster.names) {

@@ -80,7 +80,7 @@ public final class Search {
         space = SpacePrefix.spaceOf(query.getFilter());
         counts = query.getCount();
         byRoad = query.getNearest().hasRoad();
- isPlain = Extent.isPlain(query);
+        isPlain = Extent.isPlain(query);
         byIds = query.hasIds() ? query : null;
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
         aheadSeconds = query.getAheadSeconds();
