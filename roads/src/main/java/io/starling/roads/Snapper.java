@@ -136,15 +136,19 @@ public final class Snapper {
         long y = (long) words.get(at + Layout.SEGMENT_FROM + 1) - latE7;
         long dx = eastOf(words.get(at + Layout.SEGMENT_TO)) - x;
         long dy = (long) words.get(at + Layout.SEGMENT_TO + 1) - latE7 - y;
+        long most = Math.min((long) LIMIT_E7 * LIMIT_E7, (east | north) == 0 ? nearest.square : suited.square);
+        long gapX = Math.max(0, Math.max(Math.min(x, x + dx), -Math.max(x, x + dx)));
+        long gapY = Math.max(0, Math.max(Math.min(y, y + dy), -Math.max(y, y + dy)));
+        if (Math.max(gapX, gapY) > LIMIT_E7 || gapX * gapX + gapY * gapY > most) {
+            return;
+        }
         long length = dx * dx + dy * dy;
         long before = -(x * dx + y * dy);
         long share = before <= 0 ? 0 : before >= length ? 1 << Snap.SHARE_BITS : (before << Snap.SHARE_BITS) / length;
         x += (dx * share) >> Snap.SHARE_BITS;
         y += (dy * share) >> Snap.SHARE_BITS;
         long square = x * x + y * y;
-        if (Math.max(Math.abs(x), Math.abs(y)) > LIMIT_E7
-                || square
-                        > Math.min((long) LIMIT_E7 * LIMIT_E7, (east | north) == 0 ? nearest.square : suited.square)) {
+        if (square > most) {
             return;
         }
         int edge = words.get(at + Layout.SEGMENT_EDGE);

@@ -192,7 +192,7 @@ public final class RegionQueries {
         }
         gatherPieces(sink);
         for (boolean first = true; !trees.isEmpty() && (first || !settlement.isSpent()); ) {
-            first &= !trees.giveTurn(queue -> startNext(queue, sink));
+            first &= !trees.giveTurn(queue -> startNext(queue, false, sink));
         }
         own.errands.finish();
         settlement.writer.flush(sink);

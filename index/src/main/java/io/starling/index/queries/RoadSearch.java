@@ -5,6 +5,7 @@ import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
+import io.starling.roads.Metric;
 import io.starling.roads.Snap;
 import io.starling.roads.Tree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,12 +18,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class RoadSearch {
     // The prices of work, in nanoseconds.
     private static final int ARC_NANOS = 200;
-    private static final int SNAP_NANOS = 500;
+    private static final int SNAP_NANOS = 1_000;
     private static final int COST_NANOS = 50;
 
     /** A tree grows by so many arcs between two looks at the budget. */
     private static final int ARCS_PER_STEP = RoadRuler.USUAL_ARCS;
 
+    private static final long UNSNAPPED = Snap.NONE - 1;
     private static final int KEPT = 1 << 10;
 
     private final Settlement settlement;
@@ -33,11 +35,13 @@ final class RoadSearch {
     private final NearestLeaves leaves;
     private final IntArrayList read = new IntArrayList(0);
 
-    // The matches that have been read, are on the roads, and lie in no ring so far.
+    // The matches that have been read, may be on the roads, and lie in no ring so far.
     private final IntArrayList slots = new IntArrayList(0);
     private final LongArrayList snaps = new LongArrayList(0);
 
     private boolean hasBetterPlan;
+    private int lastSlot;
+    private long lastSnap;
 
     RoadSearch(Settlement settlement, Cells cells, Errands errands) {
         this.settlement = settlement;
@@ -53,6 +57,7 @@ final class RoadSearch {
         settlement.budget.spend(Settlement.SEARCH_NANOS);
         ranking.aim(query);
         hasBetterPlan = false;
+        lastSlot = Ranking.NONE;
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
         leaves.start(query.plan, 0, Centre.chord(query.limitMeters));
         ruler.radiusMeters = query.limitMeters;
@@ -83,8 +88,8 @@ final class RoadSearch {
                 settlement.budget.spend((long) ARC_NANOS * arcs);
             }
             double radius = Centre.chord(tree.radiusMeters(ring));
-            while (leaves.mayHaveMoreWithin(radius) && readLeaf(query, ruler)) {}
-            rank(query, ruler, tree.bound(ring));
+            while (leaves.mayHaveMoreWithin(radius) && readLeaf(query)) {}
+            rank(query, ruler, ring);
             double span = ruler.metric.span(tree.bound(ring));
             // Spare candidates save later searches, but are not worth a large tree.
             int enough = ruler.isLarge() ? query.k : query.wanted;
@@ -101,12 +106,22 @@ final class RoadSearch {
 
     /** If not, the candidates are all that there are within the query's limit. */
     private boolean hasMatchLeft(NearestQuery query, RoadRuler ruler) {
-        while (slots.isEmpty() && query.limitMeters >= ruler.metric.span(0) && readLeaf(query, ruler)) {}
-        return !slots.isEmpty() && !hasBetterPlan;
+        while (!hasBetterPlan && query.limitMeters >= ruler.metric.span(0) && (!slots.isEmpty() || readLeaf(query))) {
+            if (!slots.isEmpty()) {
+                long snap = snaps.popLong();
+                snap = snap == UNSNAPPED ? snap(slots.topInt(), ruler) : snap;
+                if (snap != Snap.NONE) {
+                    snaps.add(snap);
+                    return true;
+                }
+                slots.popInt();
+            }
+        }
+        return false;
     }
 
     /** Returns false if none is left, or the query can now have a better plan. */
-    private boolean readLeaf(NearestQuery query, RoadRuler ruler) {
+    private boolean readLeaf(NearestQuery query) {
         if (hasBetterPlan || !leaves.next(Centre.chord(query.limitMeters))) {
             return false;
         }
@@ -122,43 +137,51 @@ final class RoadSearch {
                 mismatches++;
                 mismatchedSet = set;
             } else if (!query.excludes(slot, fleet.ids)) {
-                keep(slot, ruler);
+                slots.add(slot);
+                snaps.add(UNSNAPPED);
             }
         }
         hasBetterPlan = mismatches > 0 && errands.onMismatches(query, mismatchedSet, mismatches);
         return !hasBetterPlan;
     }
 
-    /** The objects of a pile mostly have one snap. */
-    private void keep(int slot, RoadRuler ruler) {
-        long place = fleet.table.place(slot);
-        long motion = fleet.table.motion(slot);
-        boolean alike = !slots.isEmpty()
-                && fleet.table.place(slots.topInt()) == place
-                && Motion.areAlike(fleet.table.motion(slots.topInt()), motion);
-        long snap = alike ? snaps.topLong() : ruler.snap(place, motion);
-        settlement.budget.spend(alike ? 0 : SNAP_NANOS);
-        if (snap != Snap.NONE) {
-            slots.add(slot);
-            snaps.add(snap);
-        }
-    }
-
-    /** Offers the ranking those that cost at most the bound. */
-    private void rank(NearestQuery query, RoadRuler ruler, int bound) {
+    /** Offers the ranking those that lie in the ring. No object beyond its radius needs a snap yet. */
+    private void rank(NearestQuery query, RoadRuler ruler, int ring) {
         settlement.budget.spend((long) COST_NANOS * slots.size());
+        Tree tree = ruler.tree();
         int left = 0;
         for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
-            int cost = ruler.tree().cost(snaps.getLong(i));
-            if (cost > bound) {
+            long snap = snaps.getLong(i);
+            if (snap == UNSNAPPED
+                    && query.metersTo(fleet.table.place(slot))
+                            <= Math.min(tree.radiusMeters(ring), ranking.reachMeters(query.row))) {
+                snap = snap(slot, ruler);
+            }
+            if (snap == Snap.NONE) {
+                continue;
+            }
+            int cost = snap == UNSNAPPED ? Metric.FAR : tree.cost(snap);
+            if (cost > tree.bound(ring)) {
                 slots.set(left, slot);
-                snaps.set(left++, snaps.getLong(i));
+                snaps.set(left++, snap);
             } else if (!query.hasOverlappingGrids() || ranking.find(query.row, slot) == Ranking.NONE) {
                 ranking.offer(query.row, slot, ruler.metric.span(cost), query.wanted);
             }
         }
         slots.size(left);
         snaps.size(left);
+    }
+
+    /** The objects of a pile mostly have one snap. */
+    private long snap(int slot, RoadRuler ruler) {
+        if (lastSlot == Ranking.NONE
+                || fleet.table.place(lastSlot) != fleet.table.place(slot)
+                || !Motion.areAlike(fleet.table.motion(lastSlot), fleet.table.motion(slot))) {
+            settlement.budget.spend(SNAP_NANOS);
+            lastSlot = slot;
+            lastSnap = ruler.snap(fleet.table.place(slot), fleet.table.motion(slot));
+        }
+        return lastSnap;
     }
 }
