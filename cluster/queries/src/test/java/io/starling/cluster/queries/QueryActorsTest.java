@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import io.starling.api.v1.Query;
 import static io.starling.cluster.queries.Callers.OBJECTS;
 import static io.starling.cluster.queries.Callers.nearest;
 import static io.starling.cluster.sim.World.millis;
@@ -87,12 +88,14 @@ final class QueryActorsTest {
         Rig small = Rig.withActors(1, 10, 4 << 20, ACTORS);
         List<CheckingSubscriber> subscribers = oneOnEachActor(small);
         CheckingSubscriber first = subscribers.get(0);
+        // A nearest query is let in with one part, and could overdraw the room with its later ones.
+        Query inOneBox = Callers.square(0, 0, 1);
         for (int i = 0; first.withoutRoom == 0 && first.ending.isEmpty(); i++) {
-            first.watch("more" + i, nearest(small.town.place(), 1), false, 0);
+            first.watch("more" + i, inOneBox, false, 0);
             small.world.runFor(i % 50 == 0 ? millis(30) : 0);
         }
         for (int i = 0; i < 100; i++) {
-            subscribers.get(1).watch("more" + i, nearest(small.town.place(), 1), false, 0);
+            subscribers.get(1).watch("more" + i, inOneBox, false, 0);
         }
         small.world.runFor(millis(100));
 
