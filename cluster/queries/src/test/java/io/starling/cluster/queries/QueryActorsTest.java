@@ -1,11 +1,11 @@
 package io.starling.cluster.queries;
 
-import io.starling.api.v1.Query;
 import static io.starling.cluster.queries.Callers.OBJECTS;
 import static io.starling.cluster.queries.Callers.nearest;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Query;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.tickets.Herald;
 import java.util.List;

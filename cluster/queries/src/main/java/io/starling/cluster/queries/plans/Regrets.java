@@ -24,6 +24,6 @@ final class Regrets {
 
     /** How many times the usual waste the plan puts up with. */
     static int patience(Plan plan) {
-        return 1 << 2 * plan.regrets;
+        return 1 << (2 * plan.regrets);
     }
 }
