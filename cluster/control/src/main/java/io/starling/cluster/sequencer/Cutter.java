@@ -214,6 +214,7 @@ final class Cutter {
         }
         timetable.onCut(nowNanos);
         Map<String, GatewayLogs.Asked> asked = logs.takeAsked(nowNanos);
+        disks.beforeProposal();
         long stored = disks.stored();
         if (state.number() - stored > MOST_UNSTORED_STEPS
                 && committedAny

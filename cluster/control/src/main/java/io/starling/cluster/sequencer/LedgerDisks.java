@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import org.jspecify.annotations.Nullable;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -8,7 +9,6 @@ import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.Holdings;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Step;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,23 +25,69 @@ final class LedgerDisks {
     /** Every ledger node, whether or not it has reported. */
     private final Map<String, Disk> byNode = new HashMap<>();
     /** By log, what has been found since the last cut. */
-    private final Long2LongOpenHashMap durableLengths = new Long2LongOpenHashMap();
+    private final Long2ObjectOpenHashMap<Log> logs = new Long2ObjectOpenHashMap<>();
 
     /** What each ledger node last said. A disk outlives its process, and so does this. */
     private final Map<String, Holdings> lastSaid = new HashMap<>();
 
+    private List<Disk> disks = List.of();
     private List<Pair> pairs = List.of();
     /** Those that may commit a write. */
     private List<Pair> writePairs = List.of();
 
     private boolean oneDisk;
 
+    /** Null if it has to be found again. */
+    private @Nullable Boolean tablesAreTwice;
+
     private record Pair(Disk one, Disk other, long shards) {}
 
     /** A new copy that catches up says nothing about its node's others. */
     private record Lag(long micros, long shards) {}
 
+    /** How far a gateway's log is durable, and how near its next batch has come to that. */
+    private final class Log {
+        final long id;
+        long durable;
+        /** By disk, its shards of the next batch. */
+        final long[] held = new long[disks.size()];
+        /** The shards for which some pair has had that batch. A check is in vain until these are all. */
+        long paired = Masks.ALL;
+
+        Log(long id) {
+            this.id = id;
+        }
+
+        void onHoldings(Disk disk) {
+            long shards = disk.shardsOf(id, durable + 1);
+            if (shards != held[disk.number]) {
+                held[disk.number] = shards;
+                for (Pair pair : disk.writePairs) {
+                    paired |= pair.shards & held[pair.one.number] & held[pair.other.number];
+                }
+            }
+        }
+
+        /** Only this makes it longer, and it goes by nothing but what each disk last said. */
+        void check() {
+            for (; ; durable++) {
+                for (Disk disk : disks) {
+                    disk.shards = disk.shardsOf(id, durable + 1);
+                    held[disk.number] = disk.shards;
+                }
+                paired = pairedBy(writePairs);
+                if (paired != Masks.ALL || !(oneDisk || hasAllTablesTwice())) {
+                    return;
+                }
+            }
+        }
+    }
+
     private static final class Disk {
+        /** Its place among all, and the write pairs that it is in. */
+        int number;
+
+        List<Pair> writePairs = List.of();
         /** The shards that it is to keep, and those of them of which it has had a whole copy. */
         long listed;
 
@@ -102,10 +148,23 @@ final class LedgerDisks {
         oneDisk = Quorums.hasOneDisk(configuration);
         writePairs =
                 pairs.stream().filter(pair -> oneDisk || pair.one != pair.other).toList();
+        disks = List.copyOf(byNode.values());
+        for (int number = 0; number < disks.size(); number++) {
+            Disk disk = disks.get(number);
+            disk.number = number;
+            disk.writePairs = writePairs.stream().filter(pair -> pair.one == disk || pair.other == disk).toList();
+        }
+        onCommitted();
     }
 
     void onCommitted() {
-        durableLengths.clear();
+        logs.clear();
+        tablesAreTwice = null;
+    }
+
+    /** Has every log checked in full once more, whatever has changed. */
+    void beforeProposal() {
+        logs.values().forEach(log -> log.paired = Masks.ALL);
     }
 
     /** Takes the word of a member that is a ledger node. */
@@ -121,7 +180,11 @@ final class LedgerDisks {
                     .computeIfAbsent(batch.getWriter(), log -> new ArrayList<>(1))
                     .add(batch);
         }
-        disk.lags = holdings.getBehindList().stream().map(this::lagOf).toList();
+        disk.lags = holdings.getBehindCount() == 0 ? List.of() : holdings.getBehindList().stream().map(this::lagOf).toList();
+        tablesAreTwice = null;
+        for (Log log : logs.values()) {
+            log.onHoldings(disk);
+        }
     }
 
     private Lag lagOf(CopiesAt copies) {
@@ -131,16 +194,12 @@ final class LedgerDisks {
 
     /** How far a gateway's log is durable in every shard, given that it is up to {@code length}. */
     long durableLength(long log, long length) {
-        long durable = Math.max(length, durableLengths.get(log));
-        while (true) {
-            for (Disk disk : byNode.values()) {
-                disk.shards = disk.shardsOf(log, durable + 1);
-            }
-            if (!isDurable(writePairs) || !(oneDisk || hasAllTablesTwice())) {
-                return durable;
-            }
-            durableLengths.put(log, ++durable);
+        Log found = logs.computeIfAbsent(log, (long id) -> new Log(id));
+        if (length > found.durable || found.paired == Masks.ALL) {
+            found.durable = Math.max(length, found.durable);
+            found.check();
         }
+        return found.durable;
     }
 
     /** The last step that is durable in every shard. */
@@ -149,7 +208,7 @@ final class LedgerDisks {
         long most = state.number();
         while (least < most) {
             long step = most - (most - least) / 2;
-            for (Disk disk : byNode.values()) {
+            for (Disk disk : disks) {
                 disk.shards = shardsThrough(disk.holdings.getStoredList(), step);
             }
             if (isDurable(pairs)) {
@@ -165,7 +224,7 @@ final class LedgerDisks {
     long kept(long stored) {
         long before = state.commit().getKept();
         long step = stored;
-        for (Disk disk : byNode.values()) {
+        for (Disk disk : disks) {
             step = Math.min(step, disk.reported ? disk.holdings.getNeedsAfter() : before);
         }
         for (Step old : state.stepsFrom(Math.max(step, before) + 1)) {
@@ -187,7 +246,7 @@ final class LedgerDisks {
                 .distinct()
                 .sorted()
                 .toArray()) {
-            for (Disk disk : byNode.values()) {
+            for (Disk disk : disks) {
                 disk.shards = disk.shardsWithin(lag);
             }
             if (isDurable(pairs)) {
@@ -205,6 +264,11 @@ final class LedgerDisks {
      * has lost its table, and may have been that one.
      */
     private boolean hasAllTablesTwice() {
+        tablesAreTwice = tablesAreTwice == null ? findAllTablesTwice() : tablesAreTwice;
+        return tablesAreTwice;
+    }
+
+    private boolean findAllTablesTwice() {
         long step = state.commit().getStored();
         long emptied = 0;
         for (Map.Entry<String, Holdings> node : lastSaid.entrySet()) {
@@ -236,11 +300,15 @@ final class LedgerDisks {
 
     /** Whether, by each disk's {@code shards}, every shard has a pair. */
     private static boolean isDurable(List<Pair> pairs) {
+        return pairedBy(pairs) == Masks.ALL;
+    }
+
+    private static long pairedBy(List<Pair> pairs) {
         long durable = 0;
         for (Pair pair : pairs) {
             durable |= pair.shards & pair.one.shards & pair.other.shards;
         }
-        return durable == Masks.ALL;
+        return durable;
     }
 
     private Disk diskOf(String node) {

@@ -53,6 +53,11 @@ final class BatchIntake {
         backlog.onDropped(this::recycle);
     }
 
+    /** Whether batches wait a moment for their sync, since more are due. */
+    boolean isGathering() {
+        return gathering.isSet();
+    }
+
     boolean isFull() {
         chargeBacklog();
         return backlog.bytes() > (env.room().isShort() ? mostBytes / PARTS_WHILE_SHORT : mostBytes);

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import java.util.concurrent.TimeUnit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the cutter what this node has on disk. The cutter is whoever sent the newest step. */
 final class CutterLink {
+    /** A pause between two cuts is no round. */
+    private static final long LONGEST_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
@@ -24,18 +28,33 @@ final class CutterLink {
     private boolean hasReported;
     private long askedStep;
 
+    private long reportedNanos;
+    private long headNanos;
+    /** Between the last two steps. */
+    private long roundNanos;
+
     CutterLink(Env env, ShardCopies copies, StepBacklog backlog) {
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
+        headNanos = env.nanos();
     }
 
     /** Follows a step that is newer than all before it. */
     void onHead(Address from, long ofCluster, boolean afterGap) {
         boolean changed = !from.equals(cutter);
+        roundNanos = env.nanos() - headNanos;
+        headNanos += roundNanos;
         cutter = from;
         cluster = ofCluster;
         if (changed || afterGap) {
+            report();
+        }
+    }
+
+    /** The cut waits for its round's last batches. So while a further sync is due, two reports in a round are enough. */
+    void onSynced(boolean anotherIsDue) {
+        if (!anotherIsDue || env.nanos() - reportedNanos >= Math.min(LONGEST_QUIET_NANOS, roundNanos / 2)) {
             report();
         }
     }
@@ -49,11 +68,12 @@ final class CutterLink {
         hasReported = false;
     }
 
-    void report() {
+    private void report() {
         if (cutter == null) {
             return;
         }
         hasReported = true;
+        reportedNanos = env.nanos();
         long head = backlog.head().getNumber();
         long needsAfter = Math.min(head, copies.needsAfter());
         var holdings = Holdings.newBuilder().addAllBehind(copies.behind(head)).setNeedsAfter(needsAfter);

@@ -255,7 +255,7 @@ final class OpenLedger {
         }
         return () -> {
             nowDurable.forEach(Runnable::run);
-            cutter.report();
+            cutter.onSynced(log.isWanted() || intake.isGathering());
         };
     }
 

@@ -179,6 +179,10 @@ final class SharedLog {
         return slowSyncs.get() > 0.5;
     }
 
+    boolean isWanted() {
+        return wanted;
+    }
+
     boolean isSyncing() {
         return syncing;
     }
