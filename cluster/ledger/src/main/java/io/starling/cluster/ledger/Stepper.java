@@ -34,6 +34,11 @@ final class Stepper {
     /** A slice ends once its fences have taken so many tests, which no plan can foresee. Its events wait in memory until then. */
     private static final long SLICE_TESTS = 1 << 20;
 
+    /** A node that is late takes up to so many slices at once, for each so many steps that it lacks. */
+    private static final int MOST_STRETCH = 4;
+
+    private static final int STEPS_PER_STRETCH = 3;
+
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
@@ -55,6 +60,8 @@ final class Stepper {
     private boolean awaited;
 
     private long newestSnapshot;
+    /** For each thread, in this round. */
+    private long sliceBytes = SLICE_BYTES;
 
     /** The steps that one copy takes in one slice. */
     private record Job(ShardCopy copy, List<KnownStep> steps) {}
@@ -100,6 +107,7 @@ final class Stepper {
                 return true;
             }
             mayAdvance = false;
+            sliceBytes = SLICE_BYTES * stretch();
             for (ShardCopy copy : copies) {
                 if (!fences.store.covers(copy)) {
                     copy.strand();
@@ -111,6 +119,10 @@ final class Stepper {
                 return true;
             }
             awaited = true;
+            if (sliceBytes > SLICE_BYTES) {
+                feeding.addAll(others);
+                others.clear();
+            }
         }
         ArrayDeque<ShardCopy> queue = feeding.isEmpty() ? others : feeding;
         applySlice(queue);
@@ -134,10 +146,20 @@ final class Stepper {
         return done;
     }
 
+    /** Each slice waits for its threads to wake, and for the slowest to end. So a late node makes fewer and larger ones. */
+    private long stretch() {
+        long furthest = 0;
+        for (ShardCopy copy : copies) {
+            furthest = Math.max(furthest, copy.step);
+        }
+        long lacking = env.cores() == 1 ? 0 : backlog.head().getNumber() - furthest;
+        return Math.max(1, Math.min(MOST_STRETCH, 1 + lacking / STEPS_PER_STRETCH));
+    }
+
     private void applySlice(ArrayDeque<ShardCopy> queue) {
         List<Job> jobs = new ArrayList<>();
         long bytes = 0;
-        while (!queue.isEmpty() && (bytes < 2L * env.cores() * SLICE_BYTES || jobs.size() < env.cores())) {
+        while (!queue.isEmpty() && (bytes < 2 * env.cores() * sliceBytes || jobs.size() < env.cores())) {
             ShardCopy copy = queue.removeFirst();
             if (copies.get(copy.shard) == copy && !copy.stranded) {
                 bytes += plan(copy, jobs);
@@ -178,7 +200,7 @@ final class Stepper {
             KnownStep next = backlog.ready(copy.step + job.steps.size() + 1, copy.shard);
             if (next == null) {
                 break;
-            } else if (bytes >= SLICE_BYTES) {
+            } else if (bytes >= sliceBytes) {
                 mayAdvance = true;
                 break;
             }
