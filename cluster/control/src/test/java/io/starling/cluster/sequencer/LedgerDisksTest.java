@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.cluster.shards.Masks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.state.ClusterState;
@@ -16,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LedgerDisksTest {
+    private static final long LOG = 7;
     private static final List<String> NODES = List.of("a", "b", "c");
 
     @Test
@@ -28,6 +30,36 @@ class LedgerDisksTest {
         disks.onHoldings("c", 1, behind(0b10, 5));
 
         assertThat(disks.lagMicros()).isEqualTo(4000);
+    }
+
+    @Test
+    void aBatchIsDurableOnceEachShardIsOnTwoDisksAtOnce() {
+        var disks = new LedgerDisks(afterTenSteps());
+        NODES.forEach(node -> disks.onHoldings(node, 1, holding(0, 0)));
+        assertThat(disks.durableLength(LOG, 0)).isZero();
+
+        disks.onHoldings("a", 1, holding(3, Masks.ALL));
+        disks.onHoldings("b", 1, holding(2, 0xFF));
+        assertThat(disks.durableLength(LOG, 0)).isZero();
+
+        // The pairs that have been seen now cover all shards, but one disk has taken its word back.
+        disks.onHoldings("b", 1, holding(0, 0));
+        disks.onHoldings("c", 1, holding(3, ~0xFFL));
+        assertThat(disks.durableLength(LOG, 0)).isZero();
+
+        disks.onHoldings("b", 1, holding(2, 0xFF));
+        assertThat(disks.durableLength(LOG, 0)).isEqualTo(2);
+        disks.onHoldings("b", 1, holding(4, 0xFF));
+        assertThat(disks.durableLength(LOG, 0)).isEqualTo(3);
+    }
+
+    /** All tables, and these shards of the log's first batches. */
+    private static Holdings holding(int batches, long shards) {
+        var holdings = Holdings.newBuilder().addStored(CopiesAt.newBuilder().setShards(Masks.ALL));
+        if (batches > 0) {
+            holdings.addBatchesBuilder().setWriter(LOG).setNumber(batches).setEarlier(batches - 1).setShards(shards);
+        }
+        return holdings.build();
     }
 
     private static Holdings behind(long shards, long step) {

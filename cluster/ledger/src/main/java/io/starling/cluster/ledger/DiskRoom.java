@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import java.util.concurrent.TimeUnit;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import java.util.ArrayList;
@@ -11,6 +12,11 @@ import java.util.List;
  */
 final class DiskRoom {
     private static final long MOST_MARGIN_BYTES = 128 << 20;
+
+    /** So much room outlasts the time between two looks at the disk, whoever writes to it. */
+    private static final long AMPLE_BYTES = 1L << 30;
+
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** For the voters' log, and for what is written between two looks at the disk. */
     private long marginBytes;
@@ -70,6 +76,20 @@ final class DiskRoom {
                         measured.forEach(Runnable::run);
                         then.run();
                     });
+        };
+    }
+
+    /** The same for a lane with a job in every round. While the room is ample, a few looks in a second do. */
+    Env.Lane measuringWhenNeeded(Env env, Env.Lane lane) {
+        Env.Lane measuring = measuring(env.disk(), lane);
+        long[] dueNanos = {env.nanos()};
+        return (job, then) -> {
+            if (fits(AMPLE_BYTES) && env.nanos() - dueNanos[0] < 0) {
+                lane.submit(job, then);
+            } else {
+                dueNanos[0] = env.nanos() + LOOK_NANOS;
+                measuring.submit(job, then);
+            }
         };
     }
 

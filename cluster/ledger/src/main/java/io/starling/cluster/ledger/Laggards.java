@@ -30,6 +30,8 @@ final class Laggards {
     private List<Shard> shards = List.of();
     private long unweighedBytes;
     private long unweighedEntries;
+    /** It doubles until the next tick, since each weighing goes through all the missed steps. */
+    private long enoughBytes = Mail.ENOUGH_BYTES;
 
     Laggards(ShardCopies copies, StepBacklog backlog) {
         this.copies = copies;
@@ -53,7 +55,8 @@ final class Laggards {
     }
 
     void tick() {
-        weigh();
+ enoughBytes = Mail.ENOUGH_BYTES;
+ weigh();
         for (ShardCopy copy : copies) {
             boolean moves = copy.step != copy.seenStep
                     || copy.step >= backlog.head().getNumber()
@@ -73,7 +76,8 @@ final class Laggards {
     void onPulled(WriteBatch part) {
         unweighedBytes += part.getSerializedSize();
         unweighedEntries += part.getEntriesCount();
-        if (unweighedBytes > Mail.ENOUGH_BYTES) {
+        if (unweighedBytes > enoughBytes) {
+ enoughBytes *= 2;
             weigh();
         }
     }

@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger;
 
+import java.util.Comparator;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.ListMultimap;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.StoredFiles;
@@ -9,10 +12,8 @@ import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
@@ -34,7 +35,7 @@ final class LoggedBatches {
     private int reads;
 
     /** Some shards of one batch, in the record at this place. */
-    private record Entry(long writer, long opened, long number, long shards, Place place) {}
+    private record Entry(BatchName name, long opened, long shards, Place place) {}
 
     private record Place(long segment, long offset, int bytes) {}
 
@@ -42,14 +43,18 @@ final class LoggedBatches {
     static final class Index {
         /** In the order of the log. */
         private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+        /** They pile up for as long as a peer is away, which then asks for a few at a time. */
+        private final ListMultimap<BatchName, Entry> byName =
+                MultimapBuilder.hashKeys().arrayListValues(1).build();
 
         void onSynced(LogRecord record, long offset) {
             var place = new Place(record.getSegment(), offset, record.getSerializedSize());
             for (LogFact fact : record.getFactsList()) {
                 if (fact.hasBatch()) {
                     WriteBatch batch = fact.getBatch();
-                    entries.add(new Entry(
-                            batch.getWriter(), batch.getOpened(), batch.getNumber(), batch.getShards(), place));
+                    var name = new BatchName(batch.getWriter(), batch.getNumber());
+                    entries.add(new Entry(name, batch.getOpened(), batch.getShards(), place));
+                    byName.put(name, entries.getLast());
                 }
             }
         }
@@ -58,7 +63,7 @@ final class LoggedBatches {
         void forEachDecided(Step step, ObjLongConsumer<BatchName> action) {
             for (Entry entry : entries) {
                 if (isDecided(entry, step)) {
-                    action.accept(new BatchName(entry.writer, entry.number), entry.shards);
+                    action.accept(entry.name, entry.shards);
                 }
             }
         }
@@ -66,8 +71,20 @@ final class LoggedBatches {
         /** Nobody will ask for what this step has decided. */
         void forgetThrough(Step step) {
             while (!entries.isEmpty() && isDecided(entries.getFirst(), step)) {
-                entries.removeFirst();
+                Entry entry = entries.removeFirst();
+                byName.remove(entry.name, entry);
             }
+        }
+
+        /** Those that have any of these shards, in the order of the log. */
+        private List<Place> placesOf(Map<BatchName, Long> shardsByName) {
+            return shardsByName.entrySet().stream()
+                    .flatMap(wanted -> byName.get(wanted.getKey()).stream()
+                            .filter(entry -> (entry.shards & wanted.getValue()) != 0))
+                    .map(Entry::place)
+                    .distinct()
+                    .sorted(Comparator.comparingLong(Place::segment).thenComparingLong(Place::offset))
+                    .toList();
         }
     }
 
@@ -84,12 +101,12 @@ final class LoggedBatches {
 
     /** Reads as many of these as a budget allows, and hands them on, on the actor's thread. */
     void read(Map<BatchName, Long> shardsByName, Consumer<List<WriteBatch>> then) {
-        Set<Place> places = new LinkedHashSet<>();
-        int bytes = 0;
-        for (Entry entry : index.entries) {
-            long wanted = shardsByName.getOrDefault(new BatchName(entry.writer, entry.number), 0L);
-            if ((wanted & entry.shards) != 0 && bytes < MOST_READ_BYTES && places.add(entry.place)) {
-                bytes += entry.place.bytes;
+        List<Place> places = new ArrayList<>();
+        long bytes = 0;
+        for (Place place : index.placesOf(shardsByName)) {
+            if (bytes < MOST_READ_BYTES) {
+                places.add(place);
+                bytes += place.bytes;
             }
         }
         if (places.isEmpty() || isBusy()) {
@@ -120,6 +137,6 @@ final class LoggedBatches {
     }
 
     private static boolean isDecided(Entry entry, Step step) {
-        return StepBacklog.isDecided(entry.writer, entry.opened, entry.number, step);
+        return StepBacklog.isDecided(entry.name.writer(), entry.opened, entry.name.number(), step);
     }
 }

@@ -87,7 +87,7 @@ final class SharedLog {
         this.env = env;
         this.copies = copies;
         this.onSync = onSync;
-        lane = room.measuring(env.disk(), env.newLane("log"));
+        lane = room.measuringWhenNeeded(env, env.newLane("log"));
         writer = new SegmentWriter(env.disk());
         finished = new ArrayDeque<>(segments);
         segment = new Segment(finished.isEmpty() ? 1 : finished.getLast().number + 1);
