@@ -20,6 +20,9 @@ final class Gateway {
     final Progress hearing;
 
     final Progress storing;
+    /** As of the last cut, if this process has had one. */
+    @Nullable
+    WriterRecord log;
 
     /** The beats whose batches are not all committed yet: the newest one for each length of the log. */
     private final ArrayDeque<Heard> uncommitted = new ArrayDeque<>();
@@ -73,13 +76,13 @@ final class Gateway {
         awaitsBarrier = false;
     }
 
-    void onCommitted(@Nullable WriterRecord log) {
+    void onCommitted() {
         if (log == null || log.getSealed()) {
             uncommitted.clear();
         } else {
             settled = settledAt(log.getId(), log.getLength());
-            uncommitted.removeIf(
-                    heard -> heard.beat.getWriter() != log.getId() || heard.beat.getSent() <= log.getLength());
+            WriterRecord open = log;
+ uncommitted.removeIf(heard -> heard.beat.getWriter() != open.getId() || heard.beat.getSent() <= open.getLength());
         }
     }
 
@@ -92,7 +95,7 @@ final class Gateway {
      *
      * @param durable the log's durable length
      */
-    boolean onDurable(@Nullable WriterRecord log, long durable, long nowNanos) {
+    boolean onDurable(long durable, long nowNanos) {
         boolean waits = false;
         if (log != null && !log.getSealed()) {
             grewNanos = durable > log.getLength() ? nowNanos : grewNanos;
@@ -112,7 +115,7 @@ final class Gateway {
     }
 
     /** Only a gateway that follows the cuts gets one, or it would be sealed again at once. */
-    boolean wantsNewLog(@Nullable WriterRecord log) {
+    boolean wantsNewLog() {
         return newest != null
                 && unanswered <= 1
                 && !hearing.trails()
@@ -120,15 +123,15 @@ final class Gateway {
     }
 
     /** The newest snapshot that it is known to have heard of while it still used this log, or 0. */
-    long heardWith(WriterRecord log) {
-        return newest != null && newest.beat.getWriter() == log.getId() ? newest.beat.getHeard() : 0;
+    long heardWith(long logId) {
+ return newest != null && newest.beat.getWriter() == logId ? newest.beat.getHeard() : 0;
     }
 
     /** The snapshot that is settled here once so many batches of this log are committed. */
-    long settledAt(long log, long length) {
+    long settledAt(long logId, long length) {
         long snapshot = settled;
         for (Heard heard : uncommitted) {
-            if (heard.beat.getWriter() == log && lastLive(heard.beat) <= length) {
+            if (heard.beat.getWriter() == logId && lastLive(heard.beat) <= length) {
                 snapshot = Math.max(snapshot, heard.beat.getPacked());
             }
         }
@@ -140,26 +143,26 @@ final class Gateway {
      *
      * @param durable the log's durable length, or 0 if it has no open one
      */
-    OptionalLong readyNanos(@Nullable WriterRecord log, long durable, long nowNanos) {
+    OptionalLong readyNanos(long durable, long nowNanos) {
         boolean grown = log != null && durable > log.getLength();
         if (newest == null) {
             return grown ? OptionalLong.of(nowNanos) : OptionalLong.empty();
-        } else if (firstBeyond(log, durable) == null) {
-            return grown || awaitsBarrier || wantsNewLog(log) ? OptionalLong.of(newest.nanos) : OptionalLong.empty();
+        } else if (firstBeyond(durable) == null) {
+            return grown || awaitsBarrier || wantsNewLog() ? OptionalLong.of(newest.nanos) : OptionalLong.empty();
         }
         long arrivedNanos = uncommitted.getFirst().nanos;
         for (Heard heard : uncommitted) {
             arrivedNanos = heard.beat.getSent() <= durable ? heard.nanos : arrivedNanos;
         }
-        return grown || wantsNewLog(log) ? OptionalLong.of(arrivedNanos) : OptionalLong.empty();
+        return grown || wantsNewLog() ? OptionalLong.of(arrivedNanos) : OptionalLong.empty();
     }
 
     /**
      * Whether the round that began at this time lacks a beat that it promised, or the batches of one. A gateway that is a
      * whole round behind, in either, is not waited for.
      */
-    boolean isAwaited(WriterRecord log, long durable, long startNanos, long roundNanos) {
-        Heard pending = firstBeyond(log, durable);
+    boolean isAwaited(long durable, long startNanos, long roundNanos) {
+        Heard pending = firstBeyond(durable);
         if (pending != null) {
             return pending.nanos - startNanos >= 0 && pending.nanos - startNanos < roundNanos;
         }
@@ -173,13 +176,13 @@ final class Gateway {
         return beat.getSent() - beat.getNotLive();
     }
 
-    /** The oldest beat that names a batch of this open log which is not durable. */
-    private @Nullable Heard firstBeyond(@Nullable WriterRecord log, long durable) {
+    /** The oldest beat that names a batch of its open log which is not durable. */
+    private @Nullable Heard firstBeyond(long durable) {
+        if (log == null || log.getSealed() || uncommitted.isEmpty()) {
+            return null;
+        }
         for (Heard heard : uncommitted) {
-            if (log != null
-                    && !log.getSealed()
-                    && heard.beat.getWriter() == log.getId()
-                    && heard.beat.getSent() > durable) {
+            if (heard.beat.getWriter() == log.getId() && heard.beat.getSent() > durable) {
                 return heard;
             }
         }

@@ -58,8 +58,9 @@ final class GatewayLogs {
                     known != null && known.incarnation == incarnation
                             ? known
                             : new Gateway(incarnation, state.commit().getSettled(), nowNanos));
-        }
-    }
+}
+findLogs();
+}
 
     /** Takes the word of a member. */
     void onBeat(String node, Beat beat, long nowNanos) {
@@ -83,10 +84,9 @@ final class GatewayLogs {
     /** If a cut now would commit a batch, open a log or pass a barrier: when the newest beat that it serves arrived. */
     OptionalLong readyNanos(long nowNanos) {
         OptionalLong newest = OptionalLong.empty();
-        for (Map.Entry<String, Gateway> gateway : gateways.entrySet()) {
-            WriterRecord log = logOf(gateway.getKey());
-            OptionalLong own = gateway.getValue().readyNanos(log, durableLength(log), nowNanos);
-            if (own.isPresent() && (newest.isEmpty() || own.getAsLong() - newest.getAsLong() > 0)) {
+        for (Gateway gateway : gateways.values()) {
+ OptionalLong own = gateway.readyNanos(durableLength(gateway.log), nowNanos);
+ if (own.isPresent() && (newest.isEmpty() || own.getAsLong() - newest.getAsLong() > 0)) {
                 newest = own;
             }
         }
@@ -95,12 +95,8 @@ final class GatewayLogs {
 
     /** Whether the round that began at this time waits for no gateway. */
     boolean areAllIn(long startNanos, long roundNanos) {
-        for (WriterRecord log : state.commit().getWritersList()) {
-            Gateway gateway = gateways.get(log.getNode());
-            if (gateway != null
-                    && !log.getSealed()
-                    && gateway.isAwaited(
-                            log, disks.durableLength(log.getId(), log.getLength()), startNanos, roundNanos)) {
+        for (Gateway gateway : gateways.values()) {
+            if (gateway.log != null && !gateway.log.getSealed() && gateway.isAwaited(durableLength(gateway.log), startNanos, roundNanos)) {
                 return false;
             }
         }
@@ -158,14 +154,17 @@ final class GatewayLogs {
     @Nullable
     WriterRecord logOf(String node) {
         Gateway gateway = gateways.get(node);
+        return gateway == null ? null : gateway.log;
+    }
+
+    private void findLogs() {
+        gateways.values().forEach(gateway -> gateway.log = null);
         for (WriterRecord log : state.commit().getWritersList()) {
-            if (gateway != null
-                    && log.getIncarnation() == gateway.incarnation
-                    && log.getNode().equals(node)) {
-                return log;
+            Gateway gateway = gateways.get(log.getNode());
+            if (gateway != null && gateway.log == null && log.getIncarnation() == gateway.incarnation) {
+                gateway.log = log;
             }
         }
-        return null;
     }
 
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
@@ -179,7 +178,7 @@ final class GatewayLogs {
             if (gateway == null) {
                 continue;
             }
-            if (gateway.wantsNewLog(log)) {
+            if (gateway.wantsNewLog()) {
                 commit.addWritersBuilder()
                         .setId(random.nextLong() | 1)
                         .setNode(node)
@@ -217,7 +216,8 @@ final class GatewayLogs {
 
     /** Follows each cut. */
     void onCommitted() {
-        gateways.forEach((node, gateway) -> gateway.onCommitted(logOf(node)));
+        findLogs();
+ gateways.values().forEach(Gateway::onCommitted);
     }
 
     private void compare(long snapshot, long roundNanos, long nowNanos) {
@@ -225,8 +225,7 @@ final class GatewayLogs {
         List<Progress> storing = new ArrayList<>();
         gateways.forEach((node, gateway) -> {
             hearing.add(gateway.hearing);
-            WriterRecord log = logOf(node);
-            if (gateway.onDurable(log, durableLength(log), nowNanos)) {
+            if (gateway.onDurable(durableLength(gateway.log), nowNanos)) {
                 storing.add(gateway.storing);
             }
         });
@@ -269,6 +268,6 @@ final class GatewayLogs {
     private boolean mayGrow(WriterRecord log, Gateway gateway, long snapshot) {
         return snapshot
                 <= Snapshots.lastForBatch(
-                        Math.max(gateway.heardWith(log), state.commit().getSettled()));
+                        Math.max(gateway.heardWith(log.getId()), state.commit().getSettled()));
     }
 }
