@@ -82,7 +82,8 @@ final class Gateway {
         } else {
             settled = settledAt(log.getId(), log.getLength());
             WriterRecord open = log;
- uncommitted.removeIf(heard -> heard.beat.getWriter() != open.getId() || heard.beat.getSent() <= open.getLength());
+            uncommitted.removeIf(
+                    heard -> heard.beat.getWriter() != open.getId() || heard.beat.getSent() <= open.getLength());
         }
     }
 
@@ -124,7 +125,7 @@ final class Gateway {
 
     /** The newest snapshot that it is known to have heard of while it still used this log, or 0. */
     long heardWith(long logId) {
- return newest != null && newest.beat.getWriter() == logId ? newest.beat.getHeard() : 0;
+        return newest != null && newest.beat.getWriter() == logId ? newest.beat.getHeard() : 0;
     }
 
     /** The snapshot that is settled here once so many batches of this log are committed. */

@@ -58,9 +58,9 @@ final class GatewayLogs {
                     known != null && known.incarnation == incarnation
                             ? known
                             : new Gateway(incarnation, state.commit().getSettled(), nowNanos));
-}
-findLogs();
-}
+        }
+        findLogs();
+    }
 
     /** Takes the word of a member. */
     void onBeat(String node, Beat beat, long nowNanos) {
@@ -85,8 +85,8 @@ findLogs();
     OptionalLong readyNanos(long nowNanos) {
         OptionalLong newest = OptionalLong.empty();
         for (Gateway gateway : gateways.values()) {
- OptionalLong own = gateway.readyNanos(durableLength(gateway.log), nowNanos);
- if (own.isPresent() && (newest.isEmpty() || own.getAsLong() - newest.getAsLong() > 0)) {
+            OptionalLong own = gateway.readyNanos(durableLength(gateway.log), nowNanos);
+            if (own.isPresent() && (newest.isEmpty() || own.getAsLong() - newest.getAsLong() > 0)) {
                 newest = own;
             }
         }
@@ -96,7 +96,9 @@ findLogs();
     /** Whether the round that began at this time waits for no gateway. */
     boolean areAllIn(long startNanos, long roundNanos) {
         for (Gateway gateway : gateways.values()) {
-            if (gateway.log != null && !gateway.log.getSealed() && gateway.isAwaited(durableLength(gateway.log), startNanos, roundNanos)) {
+            if (gateway.log != null
+                    && !gateway.log.getSealed()
+                    && gateway.isAwaited(durableLength(gateway.log), startNanos, roundNanos)) {
                 return false;
             }
         }
@@ -217,7 +219,7 @@ findLogs();
     /** Follows each cut. */
     void onCommitted() {
         findLogs();
- gateways.values().forEach(Gateway::onCommitted);
+        gateways.values().forEach(Gateway::onCommitted);
     }
 
     private void compare(long snapshot, long roundNanos, long nowNanos) {

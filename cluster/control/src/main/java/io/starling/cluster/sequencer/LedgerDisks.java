@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import org.jspecify.annotations.Nullable;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the ledger nodes have said is on their disks, and so what a cut may commit and what may be forgotten. */
 final class LedgerDisks {
@@ -152,7 +152,9 @@ final class LedgerDisks {
         for (int number = 0; number < disks.size(); number++) {
             Disk disk = disks.get(number);
             disk.number = number;
-            disk.writePairs = writePairs.stream().filter(pair -> pair.one == disk || pair.other == disk).toList();
+            disk.writePairs = writePairs.stream()
+                    .filter(pair -> pair.one == disk || pair.other == disk)
+                    .toList();
         }
         onCommitted();
     }
@@ -180,7 +182,9 @@ final class LedgerDisks {
                     .computeIfAbsent(batch.getWriter(), log -> new ArrayList<>(1))
                     .add(batch);
         }
-        disk.lags = holdings.getBehindCount() == 0 ? List.of() : holdings.getBehindList().stream().map(this::lagOf).toList();
+        disk.lags = holdings.getBehindCount() == 0
+                ? List.of()
+                : holdings.getBehindList().stream().map(this::lagOf).toList();
         tablesAreTwice = null;
         for (Log log : logs.values()) {
             log.onHoldings(disk);

@@ -1,8 +1,8 @@
 package io.starling.cluster.sequencer;
 
-import io.starling.cluster.shards.Masks;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.CopiesAt;
@@ -57,7 +57,11 @@ class LedgerDisksTest {
     private static Holdings holding(int batches, long shards) {
         var holdings = Holdings.newBuilder().addStored(CopiesAt.newBuilder().setShards(Masks.ALL));
         if (batches > 0) {
-            holdings.addBatchesBuilder().setWriter(LOG).setNumber(batches).setEarlier(batches - 1).setShards(shards);
+            holdings.addBatchesBuilder()
+                    .setWriter(LOG)
+                    .setNumber(batches)
+                    .setEarlier(batches - 1)
+                    .setShards(shards);
         }
         return holdings.build();
     }

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger;
 
-import java.util.concurrent.TimeUnit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
@@ -10,6 +9,7 @@ import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.Holdings;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the cutter what this node has on disk. The cutter is whoever sent the newest step. */

@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger;
 
-import java.util.concurrent.TimeUnit;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * How far the log may grow. Only checkpoints let it go, so it must always leave room for a whole round of them, and for

@@ -55,8 +55,8 @@ final class Laggards {
     }
 
     void tick() {
- enoughBytes = Mail.ENOUGH_BYTES;
- weigh();
+        enoughBytes = Mail.ENOUGH_BYTES;
+        weigh();
         for (ShardCopy copy : copies) {
             boolean moves = copy.step != copy.seenStep
                     || copy.step >= backlog.head().getNumber()
@@ -77,7 +77,7 @@ final class Laggards {
         unweighedBytes += part.getSerializedSize();
         unweighedEntries += part.getEntriesCount();
         if (unweighedBytes > enoughBytes) {
- enoughBytes *= 2;
+            enoughBytes *= 2;
             weigh();
         }
     }

@@ -1,8 +1,7 @@
 package io.starling.cluster.ledger;
 
-import java.util.Comparator;
-import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.StoredFiles;
@@ -12,6 +11,7 @@ import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -60,10 +60,19 @@ final class AwaitedHints {
         Cursor handles = new Cursor().open(Bytes.of(told.getHandles()));
         for (int i = starts[shard]; i < starts[shard + 1]; i++) {
             int slot = (int) words[2 * i + 1];
-            slot = slot == TO_BE_TOLD && handles.hasMore() ? (int) handles.varint() - 1 : slot;
+            slot = slot == TO_BE_TOLD && handles.hasMore() ? readSlot(handles) : slot;
             if (slot >= 0 && (excepted == null || !excepted.get((int) (words[2 * i + 1] >>> Integer.SIZE)))) {
                 table.put(words[2 * i], slot, HintTable.periodOf(snapshot));
             }
+        }
+    }
+
+    /** A hint is checked when it is used, so a damaged one costs no more than a missing one. */
+    private static int readSlot(Cursor handles) {
+        try {
+            return (int) handles.varint() - 1;
+        } catch (Cursor.Broken broken) {
+            return TO_BE_TOLD;
         }
     }
 

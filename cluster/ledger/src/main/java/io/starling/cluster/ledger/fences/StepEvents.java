@@ -68,7 +68,7 @@ final class StepEvents {
         return FenceEvent.newBuilder()
                 .setSnapshot(snapshot)
                 .setFence(SpacePrefix.plain(fence.name))
-                .setIdBytes(id)
+                .setId(id.toStringUtf8())
                 .setKind(kind)
                 .setReason(reason)
                 .setEpoch(seen.epoch())

@@ -195,7 +195,7 @@ final class MarkKeys implements IdIndex.Names {
                         .setReason(claim.getReason());
                 byte[] id = name.substring(1, idEnd).toByteArray();
                 var stored = StoredObject.newBuilder()
-                        .setIdBytes(SpacePrefix.plain(id, 0, id.length))
+                        .setId(SpacePrefix.plain(id, 0, id.length).toStringUtf8())
                         .setKey(key);
                 keys.add(new Exported(SpacePrefix.spaceOf(id, 0, id.length), stored.build()));
             }

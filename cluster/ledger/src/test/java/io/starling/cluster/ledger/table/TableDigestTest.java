@@ -2,6 +2,9 @@ package io.starling.cluster.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
+import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,22 @@ class TableDigestTest {
         assertThat(digest(copies.get(0), Level.SEVEN))
                 .isEqualTo(before)
                 .isNotEqualTo(digest(copies.get(1), Level.SEVEN));
+    }
+
+    /** No gateway sends one, but a damaged batch could. Every copy would then stop at each of its digests. */
+    @Test
+    void aKeyOfAnIdThatIsNotUtf8IsComparedLikeAnyOther() {
+        var copy = new TestTable();
+        long empty = digest(copy, Level.SEVEN);
+        List<Write> claim =
+                List.of(TestTable.parse("op:MARK id:'a' mark{add:'held' key:'key' condition{none:'held'}}"));
+        Sheet rows = TestTable.rows(claim);
+        rows.setText(Columns.ID, 0, new byte[] {'a', (byte) 0x80}, 0, 2);
+
+        copy.apply(claim, TestEntries.encode(rows, 0));
+
+        assertThat(copy.keys()).hasSize(1);
+        assertThat(digest(copy, Level.SEVEN)).isNotEqualTo(empty);
     }
 
     private static long digest(TestTable copy, int level) {
