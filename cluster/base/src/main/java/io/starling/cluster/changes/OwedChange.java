@@ -11,6 +11,7 @@ import io.starling.api.Cursor;
 public class OwedChange {
     private static final int LEAST_FOLDED_BYTES = 1024;
     private static final int OVERHEAD_BYTES = 150;
+    private static final int HEADER_BYTES = 20;
     private static final int KEPT_BYTES = 1 << 20;
 
     /** What one thread needs to fold any number of them. */
@@ -71,6 +72,7 @@ public class OwedChange {
     }
 
     private void append(byte[] change, int offset, int length, long snapshot) {
+        var unused = changes.room(HEADER_BYTES + length);
         changes.varint(snapshot);
         changes.varint(length);
         changes.append(change, offset, length);

@@ -74,6 +74,14 @@ final class Crew {
         return new Shift<>(Comparator.comparingDouble(size).reversed(), task);
     }
 
+    /** Call it a few times a second, between shifts. */
+    void trim() {
+        for (Hand hand : hands) {
+            hand.results.trim();
+        }
+        spareResults.forEach(Results::trim);
+    }
+
     /** The share of a core that each of its threads has lately used, on average. */
     float meanCpu() {
         long spanNanos = env.nanos() - countedNanos;

@@ -225,6 +225,7 @@ final class PartServer {
 
     void tick() {
         sessions.closeAbandoned();
+        crew.trim();
         ticks++;
         if (ticks % TICKS_TO_FREE_ROOM == 0 && sessions.room.isOverdrawn()) {
             shedLargest();

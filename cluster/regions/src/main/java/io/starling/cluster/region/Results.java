@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What regions have reported on one thread, sorted by session and packed as it will be sent. The host only copies it. */
 final class Results implements PartialSink {
-    /** Buffers that have grown beyond this together are left to the collector. */
-    private static final int KEPT_BYTES = 1 << 20;
+    /** So much room is always kept, and so many times what it has lately held at once. */
+    private static final int KEPT_BYTES = 256 << 10;
+
+    private static final int MOST_ROOM_PER_BYTE = 4;
 
     /** Those for one session. */
     static final class Parcel {
@@ -41,7 +43,10 @@ final class Results implements PartialSink {
 
     private final List<Parcel> filled = new ArrayList<>();
     private @Nullable Parcel[] bySession = {};
+
+    // The most that each parcel has ever held, in sum, and the most that all have held at once since the last trim.
     private long grownBytes;
+    private long recentBytes;
 
     @Override
     public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
@@ -82,20 +87,28 @@ final class Results implements PartialSink {
 
     /** The receiver must take each parcel's entries. */
     void moveTo(Consumer<Parcel> receiver) {
+        long bytes = 0;
         for (int i = 0; i < filled.size(); i++) {
             Parcel parcel = filled.get(i);
             grownBytes += Math.max(0, parcel.entries.size() - parcel.mostBytes);
             parcel.mostBytes = Math.max(parcel.mostBytes, parcel.entries.size());
+            bytes += parcel.entries.size();
             receiver.accept(parcel);
             parcel.entries.buffer.reuse();
             parcel.answered.clear();
             parcel.refused.clear();
         }
         filled.clear();
-        if (grownBytes > KEPT_BYTES) {
+        recentBytes = Math.max(recentBytes, bytes);
+    }
+
+    /** Lets go of buffers that a burst has grown, unless the time since the last call has needed them. */
+    void trim() {
+        if (grownBytes > KEPT_BYTES + MOST_ROOM_PER_BYTE * recentBytes) {
             Arrays.fill(bySession, null);
             grownBytes = 0;
         }
+        recentBytes = 0;
     }
 
     private void note(long tag, Kind kind) {

@@ -133,6 +133,21 @@ class CrewTest {
                 .containsExactly("1, P", "0, A", "1, A", "2, A", "3, A", "3, P");
     }
 
+    @Test
+    void buffersStayWhileTheyAreNeededAndGoAfterABurst() {
+        var results = new Results();
+        List<byte[]> arrays = new ArrayList<>();
+        for (int bytes : List.of(2_000_000, 2_000_000, 10, 10)) {
+            results.partial(1, 1, 0, true, new byte[bytes], 0, bytes);
+            results.moveTo(parcel -> arrays.add(
+                    new PartialEntries.Reader().open(parcel.takeEntries()).bytes()));
+            results.trim();
+        }
+
+        assertThat(arrays.get(1)).isSameAs(arrays.get(0));
+        assertThat(arrays.get(3).length).isLessThan(1000);
+    }
+
     /** Returns how many threads the last round took. */
     private int rounds(int count, long eachRegionsNanos) {
         nanosPerRegion = eachRegionsNanos;
