@@ -38,7 +38,7 @@ None of the losers was built. The figures are calculated for 15 gateways and 12 
 
 | What | Bound |
 |---|---|
-| A gateway's list | 2 MiB of rows, and 1 MiB more a second. It takes none unless all fit, and withdraws the list once the space is stale for writes that do not. |
+| A gateway's list | 2 MiB of rows, and 1 MiB more a second. It takes none unless all fit. No gateway takes any while the cut says that the space is stale for writes that no list will take, and all withdraw theirs half a second later. |
 | Its messages | One to each gateway for each snapshot, and at most one in 4 ms for each list that the cut names, up to 50 ms |
 | The sieve | 250 messages a second, and one more for 32 writes that it finds. Before, it sent one to each copy in each tick and one for each answer. |
 | A query actor | Nothing but one stored word for each change while no listed write is 250 ms old. After much work for new spots, a stream pauses for up to 30 ms. |
@@ -55,7 +55,8 @@ The last figure would have filled the thread, at a batch in each round. So queri
 ## What went wrong
 
 - The list first asked the ledger about 1,000 of its writes in a tick. In a flood that tripled the sieve's bytes, and at 64 it still took 3 of a link's 5 Mbit/s. Now it asks about the writes whose objects have changed, and about four others.
-- The first list stayed in force in an overload, where it kept nothing fresh.
+- The first list stayed in force in an overload, where it kept nothing fresh. To let each gateway judge that by its own tickets was not enough either: in an overloaded `mixed` 53525, the search for spots took up to 57% of the query threads, while clients' waits made all stale anyway. So cuts now say whether lists are of any use.
+- A stream that marks early for its pong also called older snapshots stale early, which cost 10 ms of staleness in a drill of a lost leader.
 
 ## What is left
 

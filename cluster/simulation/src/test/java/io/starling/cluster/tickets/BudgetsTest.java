@@ -1,5 +1,7 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.port.Arrival.Kind;
+import static io.starling.cluster.tickets.Senders.request;
 import static io.starling.cluster.tickets.Senders.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,12 +27,25 @@ class BudgetsTest {
     @Test
     void aListIsWithdrawnOnceItCanKeepNothingFresh() {
         Runnable flood = () -> senders.refuse(fleet("fleet-" + ++seq, 2000, 1));
-        senders.run(1600, flood);
+        senders.run(1700, flood);
         assertThat(senders.listMessages).isPositive();
         senders.listMessages = 0;
         senders.sieveMessages = 0;
         assertThat(senders.run(500, flood)).containsOnly(true);
         assertThat(senders.listMessages).isZero();
         assertThat(senders.sieveMessages).isLessThan(200);
+    }
+
+    @Test
+    void norIsOneMadeWhileAnotherGatewayKeepsAllStale() {
+        Runnable holding = () -> senders.send(senders.bystander, Kind.LIVE, 0, request().setSender(7).setHoldingMs(600));
+        senders.run(100, holding);
+        senders.refuse(fleet("car", 100, 1));
+        senders.run(1000, holding);
+        assertThat(senders.listMessages).isZero();
+
+        senders.send(senders.bystander, Kind.LIVE, 0, request().setSender(7));
+        senders.run(200);
+        assertThat(senders.listMessages).isPositive();
     }
 }

@@ -252,19 +252,7 @@ class FailedWritesTest {
     }
 
     @Test
-    void aLostCopyDoesNotHoldUpTheCheckOfManyRefusals() {
-        loseACopyAmongManyRefusals(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a node that is lost beside a burst of retries makes results stale for a moment",
-            withExceptions = AssertionError.class)
-    void norDoesItMakeAnythingStale() {
-        loseACopyAmongManyRefusals(0);
-    }
-
-    private static void loseACopyAmongManyRefusals(int mostStaleSteps) {
+    void aLostCopyAmongManyRefusalsMakesNothingStale() {
         var senders = new Senders(5);
         senders.all.stream()
                 .filter(node -> !List.of(senders.leader, senders.victim, senders.bystander)
@@ -275,10 +263,7 @@ class FailedWritesTest {
         senders.apply(fleet("car", 30_000, 1));
         List<Boolean> marks = senders.run(
                 1500, () -> assertThat(senders.timeline.hasOverdueWrites()).isFalse());
-        assertThat(marks)
-                .filteredOn(stale -> stale)
-                .as("steps in which the cuts came too late")
-                .hasSizeLessThanOrEqualTo(mostStaleSteps);
+        assertThat(marks).containsOnly(false);
     }
 
     private static Write tagged(Write report) {

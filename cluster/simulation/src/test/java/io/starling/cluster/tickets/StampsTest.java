@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.node.WholeNodes;
 import static io.starling.cluster.tickets.Senders.mark;
 import static io.starling.cluster.tickets.Senders.report;
 import static io.starling.cluster.tickets.Senders.request;
@@ -88,10 +89,11 @@ class StampsTest {
     void aStampFromAnyOtherClockIsIgnored() {
         long now = stamped(report("car", 0), 0).getSent();
         long snapshot = senders.call(senders.victim, request(report("bus", 1))).getSnapshots(0);
-        var strangers = new Senders(4);
+        var strangers = new Senders(new WholeNodes(77), 4);
+        assertThat(strangers.nodes.ports("n0").admin().cluster())
+                .isNotEqualTo(senders.nodes.ports("n0").admin().cluster());
         long foreign = strangers.call(strangers.victim, request().setSent(0)).getTime();
-        int seq = 0;
-        for (long sent :
+        int seq = 0; for (long sent :
                 new long[] {1, -1, Long.MIN_VALUE, snapshot, snapshot / 1000, now + 3_600_000, foreign - 5000}) {
             var attempt = request(report("car", ++seq)).setSent(sent).setDeadline(sent + 1000);
             assertThat(outcome(attempt)).isEqualTo(Outcome.APPLIED);

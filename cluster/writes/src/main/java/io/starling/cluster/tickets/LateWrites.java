@@ -1,5 +1,8 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.wire.Unlisted;
+import io.starling.cluster.wire.ClearTimes;
+import com.google.common.primitives.Longs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
@@ -95,7 +98,8 @@ public final class LateWrites {
     private final Map<Entry, Edition> sent = new LinkedHashMap<>();
 
     private final Set<Address> askers = new LinkedHashSet<>();
-    private int finds;
+    private Cut newest = Cut.getDefaultInstance();
+ private int finds;
     private long numbered;
     private long bytes;
     private long allowedBytes;
@@ -103,7 +107,7 @@ public final class LateWrites {
     private long cutNanos;
     private long sentNanos;
     private long keptNanos;
-    private long paceNanos;
+    private long paceNanos = PACE_NANOS_PER_LIST;
 
     public LateWrites(Env env, Voice voice, Accounts accounts, Sieve sieve, Follows.Cuts cuts) {
         this.env = env;
@@ -131,13 +135,15 @@ public final class LateWrites {
 
     public void onCut(Cut cut) {
         cutNanos = env.nanos();
-        barrier.onCut(cut);
+ newest = cut;
+ barrier.onCut(cut);
         if (bytes > 0) {
             int lists = cut.getClear().getUnlistedMap().values().stream()
                     .mapToInt(unlisted -> unlisted.getEditionsCount())
                     .max()
                     .orElse(0);
-            paceNanos = Math.min(MOST_PACE_NANOS, lists * PACE_NANOS_PER_LIST);
+            // Lists come and go while many gateways are late, so it quickens only slowly.
+            paceNanos = Longs.constrainToRange(lists * PACE_NANOS_PER_LIST, Math.max(PACE_NANOS_PER_LIST, paceNanos - paceNanos / 16), MOST_PACE_NANOS);
             follows.onCut();
             publish();
         }
@@ -160,9 +166,10 @@ public final class LateWrites {
         sent.forEach(voice.book::onListed);
         sent.clear();
         earn(now);
+        voice.book.onListRoom(roomBytes());
         List<String> spaces = voice.book.spacesWithFailures();
         Set<String> beyond = spaces.stream()
-                .filter(space -> voice.book.isBeyondList(space, roomBytes()))
+                .filter(space -> unlistableNanos(space) >= Freshness.GRACE_NANOS + Freshness.PROMISED_NANOS)
                 .collect(Collectors.toSet());
         tickets.values().removeIf(taken -> {
             boolean leaves = taken.ticket.isClosed() || beyond.contains(taken.space);
@@ -173,16 +180,26 @@ public final class LateWrites {
             return leaves;
         });
         if (env.level().current() >= Level.SEVEN && now - cutNanos < Freshness.GRACE_NANOS) {
-            takeMore(spaces.stream().filter(space -> !beyond.contains(space)).toList(), now);
+            takeMore(spaces.stream().filter(space -> unlistableNanos(space) < Freshness.GRACE_NANOS).toList(), now);
         }
         if (bytes > 0) {
             askWhatIsDue(now);
+ whereabouts.onTick();
             if (now - keptNanos >= KEEP_NANOS) {
                 keptNanos = now;
                 follows.keepSessions();
             }
             publish();
         }
+    }
+
+    /** By the newest cut, the age of the oldest write that makes all the space's results stale, whatever is listed. */
+    private long unlistableNanos(String space) {
+        ClearTimes clear = newest.getClear();
+        return Longs.max(
+                clear.getUnlistedOrDefault(space, Unlisted.getDefaultInstance()).getUnlistableAgeNanos(),
+                clear.getMadeNanos() - clear.getNanos(),
+                newest.hasCoveredNanos() ? cutNanos - newest.getCoveredNanos() : 0);
     }
 
     private void earn(long nowNanos) {

@@ -281,11 +281,12 @@ public final class Speakers {
     private static void addUnlisted(SpaceWord space, boolean awaited, long wordAgeNanos, ClearNotice.Builder notice) {
         Unlisted own = awaited && space.hasUnlisted()
                 ? space.getUnlisted()
-                : Unlisted.newBuilder().setAgeNanos(space.getAgeNanos()).setSender(space.getSender()).build();
+                : Unlisted.newBuilder().setAgeNanos(space.getAgeNanos()).setUnlistableAgeNanos(space.getAgeNanos()).setSender(space.getSender()).build();
         long ageNanos = wordAgeNanos + own.getAgeNanos();
         Unlisted.Builder all = notice.getUnlistedOrDefault(space.getName(), Unlisted.getDefaultInstance()).toBuilder()
                 .addAllEditions(own.getEditionsList());
-        if (ageNanos >= all.getAgeNanos()) {
+        all.setUnlistableAgeNanos(Math.max(all.getUnlistableAgeNanos(), wordAgeNanos + own.getUnlistableAgeNanos()));
+ if (ageNanos >= all.getAgeNanos()) {
             all.setAgeNanos(ageNanos).setSender(own.getAgeNanos() == 0 ? space.getSender() : own.getSender());
         }
         notice.putUnlisted(space.getName(), all.build())

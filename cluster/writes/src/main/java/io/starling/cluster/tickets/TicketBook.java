@@ -52,6 +52,12 @@ public final class TicketBook {
 
         final TreeSet<Entry> untaken = new TreeSet<>(OLDEST_FIRST);
 
+        /** The failed ones without rows. */
+        final TreeSet<Entry> blind = new TreeSet<>(OLDEST_FIRST);
+
+        /** Whether the list has no room for those that it has yet to take. */
+        boolean isBeyondList;
+
         /** It has all the other failed ones. */
         Edition edition = Edition.getDefaultInstance();
 
@@ -163,11 +169,12 @@ long untakenBytes;
                         .setAgeNanos(ageNanos)
                         .setLeftNanos(leftNanos(page, now))
                         .setLimited(page.limitedUntilNanos - now > 0);
+                own.getUnlistedBuilder()
+                        .setAgeNanos(Math.max(ageNanos(page.open, now), ageNanos(page.unlisted, now)))
+                        .setSender(oldestSender(page.open, page.unlisted))
+                        .setUnlistableAgeNanos(Math.max(ageNanos(page.open, now), ageNanos(page.isBeyondList ? page.unlisted : page.blind, now)));
                 if (page.unlisted.size() < page.failed.size()) {
-                    own.getUnlistedBuilder()
-                            .setAgeNanos(Math.max(ageNanos(page.open, now), ageNanos(page.unlisted, now)))
-                            .setSender(oldestSender(page.open, page.unlisted))
-                            .addEditions(page.edition);
+                    own.getUnlistedBuilder().addEditions(page.edition);
                 }
             }
         });
@@ -250,12 +257,9 @@ long untakenBytes;
         }
     }
 
-    /** Whether the space is stale for writes that the list cannot take with so many bytes more, so that the list is of no use. */
-    synchronized boolean isBeyondList(String space, long mostBytes) {
-        Page page = pages.get(space);
-        return page != null
-                && ((page.untakenBytes > mostBytes && ageNanos(page.untaken, env.nanos()) >= Freshness.GRACE_NANOS)
-                        || (page.overflow != null && !page.overflow.closed));
+    /** Takes how many bytes more the list could hold. */
+    synchronized void onListRoom(long mostBytes) {
+        pages.values().forEach(page -> page.isBeyondList = page.untakenBytes > mostBytes);
     }
 
     /** It is in the list no more, and may be taken again. */
@@ -329,7 +333,8 @@ long untakenBytes;
             if (rows != null) {
                 page.unasked.add(ticket);
  page.untaken.add(ticket);
- page.untakenBytes += rows.bytes(); } } else { overflow(ticket, lapseNanos);
+ page.untakenBytes += rows.bytes();
+ page.blind.remove(ticket); } } else { overflow(ticket, lapseNanos);
         }
     }
 
@@ -350,6 +355,7 @@ long untakenBytes;
         ticket.page.usedNanos = env.nanos();
         ticket.page.open.remove(ticket);
         ticket.page.failed.add(ticket);
+ ticket.page.blind.add(ticket);
  ticket.page.unlisted.add(ticket);
         ticket.page.lapsing.add(ticket);
     }
@@ -363,6 +369,7 @@ long untakenBytes;
             ticket.page.usedNanos = env.nanos();
             if (ticket.failed) {
                 ticket.page.failed.remove(ticket);
+ ticket.page.blind.remove(ticket);
  ticket.page.unlisted.remove(ticket);
                 ticket.page.lapsing.remove(ticket);
                 ticket.page.unasked.remove(ticket);

@@ -108,6 +108,11 @@ final class Whereabouts {
         follows.publishRefusals();
         follows.publish(snapshot -> moveSpots());
         moveSpots();
+        unknown.values().removeIf(all -> all.subjects.isEmpty() && narrow(all));
+    }
+
+    /** Dates the spots that are anywhere by the objects that are still unknown, which takes a look at each. */
+    void onTick() {
         if (lessUnknown) {
             lessUnknown = false;
             unknown.values().removeIf(this::narrow);

@@ -146,7 +146,7 @@ final class FailedWrites implements Tickets {
     /** The log no longer answers for the piece, so its sender may have had it applied elsewhere. */
     void onStranded(Piece piece) {
         if (piece.ticket != null && !piece.ticket.hasFailed()) {
-            piece.ticket.fail(piece.rows.pick(Masks.ALL), env.nanos() + Freshness.LAPSE_NANOS);
+            fail(piece, piece.ticket, Masks.ALL, env.nanos());
         }
     }
 
@@ -167,7 +167,18 @@ final class FailedWrites implements Tickets {
         if (failedShards == 0) {
             ticket.close();
         } else {
-            ticket.fail(piece.rows.pick(failedShards), nowNanos + Freshness.LAPSE_NANOS);
+            fail(piece, ticket, failedShards, nowNanos);
+        }
+    }
+
+    /** In an overload the book is full, and to spell out rows for it would only take the time that the other writes need. */
+    private void fail(Piece piece, TicketBook.Entry ticket, long ofShards, long nowNanos) {
+        if (ticket.hasFailed()) {
+            return;
+        } else if (ofShards != Masks.ALL || voice.book.hasRoom(piece.request.account.name(), piece.rows.bytes())) {
+            ticket.fail(piece.rows.pick(ofShards), nowNanos + Freshness.LAPSE_NANOS);
+        } else {
+            ticket.fail(nowNanos + Freshness.LAPSE_NANOS);
         }
     }
 }
