@@ -89,7 +89,9 @@ public final class Spots {
         int left = anywhere.size();
         for (int at = trees.size() - 1; at >= 0; at--) {
             SpotTree tree = trees.get(at);
-            List<Spot> kept = Arrays.stream(tree.spots).filter(spot -> spot.until > snapshot).toList();
+            List<Spot> kept = Arrays.stream(tree.spots)
+                    .filter(spot -> spot.until > snapshot)
+                    .toList();
             left += kept.size();
             endings += tree.spots.length - kept.size();
             if (kept.isEmpty()) {

@@ -302,7 +302,9 @@ public final class Timeline implements Follows.Cuts {
                 && (leave.covers(snapshot)
                         ? unlistedAgeNanos(space, cut, nowNanos) <= Freshness.STALE_NANOS
                         : clearAgeNanos(space, cut, nowNanos)
-                                <= (snapshot < leave.since() ? Freshness.STALE_NANOS : Math.min(Freshness.STALE_NANOS, nowNanos - leave.dueNanos())))
+                                <= (snapshot < leave.since()
+                                        ? Freshness.STALE_NANOS
+                                        : Math.min(Freshness.STALE_NANOS, nowNanos - leave.dueNanos())))
                 && nowNanos - watermarkNanos(space, cut) <= Freshness.PROMISED_NANOS
                 && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= Freshness.PROMISED_NANOS;
     }

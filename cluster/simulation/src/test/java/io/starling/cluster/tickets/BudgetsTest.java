@@ -1,10 +1,10 @@
 package io.starling.cluster.tickets;
 
-import io.starling.cluster.port.Arrival.Kind;
-import static io.starling.cluster.tickets.Senders.request;
 import static io.starling.cluster.tickets.Senders.fleet;
+import static io.starling.cluster.tickets.Senders.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.port.Arrival.Kind;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway sends for its late writes does not grow with their number, or with the cluster. */
@@ -38,7 +38,8 @@ class BudgetsTest {
 
     @Test
     void norIsOneMadeWhileAnotherGatewayKeepsAllStale() {
-        Runnable holding = () -> senders.send(senders.bystander, Kind.LIVE, 0, request().setSender(7).setHoldingMs(600));
+        Runnable holding = () -> senders.send(
+                senders.bystander, Kind.LIVE, 0, request().setSender(7).setHoldingMs(600));
         senders.run(100, holding);
         senders.refuse(fleet("car", 100, 1));
         senders.run(1000, holding);

@@ -15,10 +15,10 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.port.Encodings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +81,8 @@ class LocalStalenessTest {
         senders.refuse(at("car", 2, SHOP));
         senders.run(500);
         List<Query> all = queries.values().stream().map(Query.Builder::build).toList();
-        List<Boolean> expected = queries.keySet().stream().map(touchedByAMoveToTheShop::contains).toList();
+        List<Boolean> expected =
+                queries.keySet().stream().map(touchedByAMoveToTheShop::contains).toList();
         var port = senders.nodes.ports(senders.bystander).queries();
         List<Answers> answers = new ArrayList<>();
         for (Query query : all) {
@@ -139,12 +140,17 @@ class LocalStalenessTest {
     @Test
     void namedWritesCountWhileTheirSenderKeepsNamingThem() {
         var rider = new Rider(senders, false, queries);
-        assertThat(senders.call(senders.victim, request(at("car", 2, SHOP)).setWaitingMs(200)).getTakenOver())
+        assertThat(senders.call(senders.victim, request(at("car", 2, SHOP)).setWaitingMs(200))
+                        .getTakenOver())
                 .isTrue();
         for (int second = 0; second < 4; second++) {
             assertThat(rider.staleDuring(1000)).isEqualTo(touchedByAMoveToTheShop);
             assertThat(rider.marked()).isEqualTo(touchedByAMoveToTheShop);
-            senders.send(senders.victim, Arrival.Kind.LIVE, 0, request(at("car", 2, SHOP)).setWaitingMs(1));
+            senders.send(
+                    senders.victim,
+                    Arrival.Kind.LIVE,
+                    0,
+                    request(at("car", 2, SHOP)).setWaitingMs(1));
         }
         rider.staleDuring(2300);
         assertThat(rider.staleDuring(1000)).isEmpty();
@@ -156,8 +162,11 @@ class LocalStalenessTest {
         senders.refuse(at("car", 2, SHOP));
         rider.staleDuring(1000);
         boolean[] losing = {true};
-        senders.world.network().tap((from, to, message) ->
-                losing[0] && message.hasLate() && to.slot() != Address.WRITES ? Envelope.getDefaultInstance() : message);
+        senders.world
+                .network()
+                .tap((from, to, message) -> losing[0] && message.hasLate() && to.slot() != Address.WRITES
+                        ? Envelope.getDefaultInstance()
+                        : message);
         senders.apply(at("car", 1, HOME), at("van", 2, TOKYO));
         assertThat(rider.staleDuring(1000)).contains(Rider.ALL);
 
@@ -171,7 +180,8 @@ class LocalStalenessTest {
         var rider = new Rider(senders, false, queries);
         senders.refuse(at("car", 2, SHOP));
         rider.staleDuring(1000);
-        senders.send(senders.victim, Arrival.Kind.LIVE, 0, request().setSender(7).setHoldingMs(300));
+        senders.send(
+                senders.victim, Arrival.Kind.LIVE, 0, request().setSender(7).setHoldingMs(300));
         senders.world.runFor(millis(200));
         assertThat(rider.staleDuring(100)).contains(Rider.ALL);
         assertThat(rider.cause.getCause()).isEqualTo("write");
@@ -186,11 +196,13 @@ class LocalStalenessTest {
     }
 
     private static Query.Builder circle(double lon) {
-        return Query.newBuilder().setCircle(Circle.newBuilder().setLon(lon).setLat(52).setMeters(100));
+        return Query.newBuilder()
+                .setCircle(Circle.newBuilder().setLon(lon).setLat(52).setMeters(100));
     }
 
     private static Query.Builder nearest(double lon, int k) {
-        return Query.newBuilder().setNearest(Nearest.newBuilder().setLon(lon).setLat(52).setK(k));
+        return Query.newBuilder()
+                .setNearest(Nearest.newBuilder().setLon(lon).setLat(52).setK(k));
     }
 
     private static Query.Builder ids(String id) {

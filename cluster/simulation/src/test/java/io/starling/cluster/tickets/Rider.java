@@ -10,8 +10,8 @@ import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
-import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.QueryPort;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,7 +54,9 @@ final class Rider implements QueryPort.Subscriber {
         freshResults.clear();
         for (long endMs = nowMs + ms; nowMs < endMs; nowMs += Senders.STEP_MS) {
             if (nowMs % PING_MS == 0) {
-                stream.submit(WatchRequest.newBuilder().addOps(WatchOp.newBuilder().setPing(nowMs)).build());
+                stream.submit(WatchRequest.newBuilder()
+                        .addOps(WatchOp.newBuilder().setPing(nowMs))
+                        .build());
             }
             senders.world.runFor(millis(Senders.STEP_MS));
             if (nowMs + Senders.STEP_MS - pongMs > 500) {
@@ -75,7 +77,8 @@ final class Rider implements QueryPort.Subscriber {
     public void frame(ByteString bytes) {
         WatchFrame frame = Encodings.parse(WatchFrame.parser(), bytes);
         frame.getReceiptsList().forEach(receipt -> names.put(receipt.getNumber(), receipt.getName()));
-        frame.getResultsList().forEach(result -> (frame.getStale() ? stale : freshResults).add(names.get(result.getNumber())));
+        frame.getResultsList()
+                .forEach(result -> (frame.getStale() ? stale : freshResults).add(names.get(result.getNumber())));
         if (frame.hasProgress()) {
             Progress progress = frame.getProgress();
             marked.and(eager ? BitSet.valueOf(progress.getBehind().toByteArray()) : new BitSet());

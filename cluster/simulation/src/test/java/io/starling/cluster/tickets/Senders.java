@@ -25,7 +25,7 @@ final class Senders {
     static final int STEP_MS = 20;
 
     final WholeNodes nodes;
- final World world;
+    final World world;
     final List<String> all;
     final String leader;
     final String victim;
@@ -43,12 +43,12 @@ final class Senders {
     long settled;
 
     Senders(int count) {
- this(new WholeNodes(), count);
- }
+        this(new WholeNodes(), count);
+    }
 
- Senders(WholeNodes nodes, int count) {
- this.nodes = nodes;
- world = nodes.world;
+    Senders(WholeNodes nodes, int count) {
+        this.nodes = nodes;
+        world = nodes.world;
         all = IntStream.range(0, count).mapToObj(node -> "n" + node).toList();
         all.forEach(name -> nodes.start(name, all.subList(0, 3)));
         world.runFor(millis(20_000));

@@ -1,6 +1,5 @@
 package io.starling.cluster.tickets;
 
-import io.starling.cluster.node.WholeNodes;
 import static io.starling.cluster.tickets.Senders.mark;
 import static io.starling.cluster.tickets.Senders.report;
 import static io.starling.cluster.tickets.Senders.request;
@@ -11,6 +10,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.node.WholeNodes;
 import org.junit.jupiter.api.Test;
 
 /** A sender stamps each attempt with the time that it last heard from any gateway. */
@@ -93,7 +93,8 @@ class StampsTest {
         assertThat(strangers.nodes.ports("n0").admin().cluster())
                 .isNotEqualTo(senders.nodes.ports("n0").admin().cluster());
         long foreign = strangers.call(strangers.victim, request().setSent(0)).getTime();
-        int seq = 0; for (long sent :
+        int seq = 0;
+        for (long sent :
                 new long[] {1, -1, Long.MIN_VALUE, snapshot, snapshot / 1000, now + 3_600_000, foreign - 5000}) {
             var attempt = request(report("car", ++seq)).setSent(sent).setDeadline(sent + 1000);
             assertThat(outcome(attempt)).isEqualTo(Outcome.APPLIED);

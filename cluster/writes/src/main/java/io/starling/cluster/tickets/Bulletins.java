@@ -78,8 +78,8 @@ final class Bulletins {
         through = reached;
         serial++;
         Envelope news = finish(next.setAfresh(wasEmpty).setFrom(emptyBy), begun);
- wasEmpty = spots.isEmpty();
- emptyBy = endedBy;
+        wasEmpty = spots.isEmpty();
+        emptyBy = endedBy;
         gateways.forEach(gateway -> send(new Address(gateway.getNode(), Address.QUERIES), news));
         next.clear();
         begun.clear();
@@ -107,7 +107,8 @@ final class Bulletins {
                     .setKey(spot.key)
                     .setSpace(spot.write.space)
                     .setId(spot.write.id)
-                    .setAgeMs((int) LongMath.divide(now - ticket.triedNanos, MILLISECONDS.toNanos(1), RoundingMode.CEILING))
+                    .setAgeMs((int)
+                            LongMath.divide(now - ticket.triedNanos, MILLISECONDS.toNanos(1), RoundingMode.CEILING))
                     .setSender(senders.computeIfAbsent(
                             ticket.sender, name -> list.addSenders(name).getSendersCount() - 1));
             if (spot.place != ANYWHERE) {

@@ -18,7 +18,8 @@ final class FailedRows {
                 .mapToInt(failed -> 1 + Integer.BYTES + failed.row().size())
                 .sum());
         for (FailedRow failed : writes) {
-            failed.row().copyTo(rows.put((byte) failed.shard()).putInt(failed.row().size()));
+            failed.row()
+                    .copyTo(rows.put((byte) failed.shard()).putInt(failed.row().size()));
         }
         rows.flip();
         unfound = writes.size();

@@ -1,11 +1,9 @@
 package io.starling.cluster.tickets;
 
-import io.starling.cluster.wire.Unlisted;
-import io.starling.cluster.wire.ClearTimes;
-import com.google.common.primitives.Longs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -16,9 +14,11 @@ import io.starling.cluster.follows.Follows;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.tickets.TicketBook.Entry;
 import io.starling.cluster.tickets.TicketBook.Question;
+import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Edition;
 import io.starling.cluster.wire.FollowReport;
+import io.starling.cluster.wire.Unlisted;
 import io.starling.cluster.wire.View;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ public final class LateWrites {
 
     private final Set<Address> askers = new LinkedHashSet<>();
     private Cut newest = Cut.getDefaultInstance();
- private int finds;
+    private int finds;
     private long numbered;
     private long bytes;
     private long allowedBytes;
@@ -135,15 +135,18 @@ public final class LateWrites {
 
     public void onCut(Cut cut) {
         cutNanos = env.nanos();
- newest = cut;
- barrier.onCut(cut);
+        newest = cut;
+        barrier.onCut(cut);
         if (bytes > 0) {
             int lists = cut.getClear().getUnlistedMap().values().stream()
                     .mapToInt(unlisted -> unlisted.getEditionsCount())
                     .max()
                     .orElse(0);
             // Lists come and go while many gateways are late, so it quickens only slowly.
-            paceNanos = Longs.constrainToRange(lists * PACE_NANOS_PER_LIST, Math.max(PACE_NANOS_PER_LIST, paceNanos - paceNanos / 16), MOST_PACE_NANOS);
+            paceNanos = Longs.constrainToRange(
+                    lists * PACE_NANOS_PER_LIST,
+                    Math.max(PACE_NANOS_PER_LIST, paceNanos - paceNanos / 16),
+                    MOST_PACE_NANOS);
             follows.onCut();
             publish();
         }
@@ -180,11 +183,15 @@ public final class LateWrites {
             return leaves;
         });
         if (env.level().current() >= Level.SEVEN && now - cutNanos < Freshness.GRACE_NANOS) {
-            takeMore(spaces.stream().filter(space -> unlistableNanos(space) < Freshness.GRACE_NANOS).toList(), now);
+            takeMore(
+                    spaces.stream()
+                            .filter(space -> unlistableNanos(space) < Freshness.GRACE_NANOS)
+                            .toList(),
+                    now);
         }
         if (bytes > 0) {
             askWhatIsDue(now);
- whereabouts.onTick();
+            whereabouts.onTick();
             if (now - keptNanos >= KEEP_NANOS) {
                 keptNanos = now;
                 follows.keepSessions();

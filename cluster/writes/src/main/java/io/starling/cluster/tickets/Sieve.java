@@ -1,8 +1,5 @@
 package io.starling.cluster.tickets;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.function.Consumer;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
@@ -13,8 +10,10 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MissingWrite;
 import io.starling.cluster.wire.SieveMessage;
 import io.starling.cluster.wire.SieveQuestion;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
@@ -134,7 +134,8 @@ public final class Sieve {
             singles.clear();
             questions.clear();
         }
-        spaces.forEach(space -> windows.computeIfAbsent(space, Window::new).overdue.clear());
+        spaces.forEach(
+                space -> windows.computeIfAbsent(space, Window::new).overdue.clear());
         List<Asked> all = new ArrayList<>(asked.values());
         all.sort(Comparator.comparing(each -> each.question.ticket(), TicketBook.OLDEST_FIRST));
         for (Asked each : all) {
@@ -157,7 +158,7 @@ public final class Sieve {
     public boolean onFindings(Address from, SieveMessage findings) {
         for (MissingWrite missing : findings.getMissingList()) {
             singles.remove(missing.getToken());
- Asked each = asked.get(missing.getToken());
+            Asked each = asked.get(missing.getToken());
             if (each != null && !from.node().equals(agent.node())) { // The node's own copy may be cut off with it.
                 each.answeredNanos = env.nanos();
             }
@@ -233,7 +234,8 @@ public final class Sieve {
     /** Asks all copies, so that one which is lost or behind costs no time. */
     private void probe(Asked about) {
         boolean isUnanswered = env.nanos() - about.answeredNanos >= 2 * TICK_NANOS;
-        waysFor(about.question).stream().filter(way -> isUnanswered || !way.equals(agent))
+        waysFor(about.question).stream()
+                .filter(way -> isUnanswered || !way.equals(agent))
                 .forEach(way -> ask(way, about));
     }
 

@@ -1,7 +1,5 @@
 package io.starling.cluster.tickets;
 
-import io.starling.cluster.wire.LateSender;
-import io.starling.cluster.wire.Unlisted;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -12,8 +10,10 @@ import io.starling.cluster.env.Silences;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.ClearCommit;
 import io.starling.cluster.wire.ClearNotice;
+import io.starling.cluster.wire.LateSender;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.SpaceWord;
+import io.starling.cluster.wire.Unlisted;
 import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,7 +39,7 @@ public final class Speakers {
 
     private static final int MOST_NAMED = 20;
 
- private record Speaking(String node, long incarnation) {
+    private record Speaking(String node, long incarnation) {
         static Speaking of(NodeRecord gateway) {
             return new Speaking(gateway.getPeer().getNode(), gateway.getPeer().getIncarnation());
         }
@@ -205,7 +205,8 @@ public final class Speakers {
                 lateStandbys.add(node);
             }
         });
-        notice.setAllListed(notice.getOverdue() && notice.getAllListed() && notice.getAgeNanos() < Freshness.GRACE_NANOS);
+        notice.setAllListed(
+                notice.getOverdue() && notice.getAllListed() && notice.getAgeNanos() < Freshness.GRACE_NANOS);
         commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
         return notice;
     }
@@ -281,12 +282,16 @@ public final class Speakers {
     private static void addUnlisted(SpaceWord space, boolean awaited, long wordAgeNanos, ClearNotice.Builder notice) {
         Unlisted own = awaited && space.hasUnlisted()
                 ? space.getUnlisted()
-                : Unlisted.newBuilder().setAgeNanos(space.getAgeNanos()).setUnlistableAgeNanos(space.getAgeNanos()).setSender(space.getSender()).build();
+                : Unlisted.newBuilder()
+                        .setAgeNanos(space.getAgeNanos())
+                        .setUnlistableAgeNanos(space.getAgeNanos())
+                        .setSender(space.getSender())
+                        .build();
         long ageNanos = wordAgeNanos + own.getAgeNanos();
         Unlisted.Builder all = notice.getUnlistedOrDefault(space.getName(), Unlisted.getDefaultInstance()).toBuilder()
                 .addAllEditions(own.getEditionsList());
         all.setUnlistableAgeNanos(Math.max(all.getUnlistableAgeNanos(), wordAgeNanos + own.getUnlistableAgeNanos()));
- if (ageNanos >= all.getAgeNanos()) {
+        if (ageNanos >= all.getAgeNanos()) {
             all.setAgeNanos(ageNanos).setSender(own.getAgeNanos() == 0 ? space.getSender() : own.getSender());
         }
         notice.putUnlisted(space.getName(), all.build())

@@ -1,10 +1,10 @@
 package io.starling.cluster.tickets;
 
-import io.starling.cluster.wire.SpaceWord;
-import io.starling.cluster.wire.Edition;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets;
+import io.starling.cluster.wire.Edition;
+import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,8 +70,8 @@ public final class TicketBook {
         Entry overflow;
 
         long bytes;
-long untakenBytes;
- long usedNanos;
+        long untakenBytes;
+        long usedNanos;
         long limitedUntilNanos;
     }
 
@@ -80,14 +80,16 @@ long untakenBytes;
         private final Page page;
         private final long number = ++numbered;
         final long triedNanos;
- volatile String sender;
- private long lapseNanos;
+        volatile String sender;
+        private long lapseNanos;
         private volatile boolean failed;
         private volatile boolean closed;
         private @Nullable FailedRows rows;
         private int charged;
 
-        private Entry(Page page, long triedNanos, String sender) { this.sender = sender; this.page = page;
+        private Entry(Page page, long triedNanos, String sender) {
+            this.sender = sender;
+            this.page = page;
             this.triedNanos = triedNanos;
         }
 
@@ -165,14 +167,18 @@ long untakenBytes;
             if ((page.failed.isEmpty() && ageNanos < USUAL_NANOS) || space.equals(Tickets.EVERY_SPACE)) {
                 word.setAgeNanos(Math.max(word.getAgeNanos(), ageNanos));
             } else {
-                SpaceWord.Builder own = word.addSpacesBuilder().setName(space).setSender(oldestSender(page.open, page.failed))
+                SpaceWord.Builder own = word.addSpacesBuilder()
+                        .setName(space)
+                        .setSender(oldestSender(page.open, page.failed))
                         .setAgeNanos(ageNanos)
                         .setLeftNanos(leftNanos(page, now))
                         .setLimited(page.limitedUntilNanos - now > 0);
                 own.getUnlistedBuilder()
                         .setAgeNanos(Math.max(ageNanos(page.open, now), ageNanos(page.unlisted, now)))
                         .setSender(oldestSender(page.open, page.unlisted))
-                        .setUnlistableAgeNanos(Math.max(ageNanos(page.open, now), ageNanos(page.isBeyondList ? page.unlisted : page.blind, now)));
+                        .setUnlistableAgeNanos(Math.max(
+                                ageNanos(page.open, now),
+                                ageNanos(page.isBeyondList ? page.unlisted : page.blind, now)));
                 if (page.unlisted.size() < page.failed.size()) {
                     own.getUnlistedBuilder().addEditions(page.edition);
                 }
@@ -280,7 +286,9 @@ long untakenBytes;
         if (some.isEmpty()) {
             return others.isEmpty() ? "" : others.first().sender;
         }
-        return (others.isEmpty() || OLDEST_FIRST.compare(some.first(), others.first()) < 0 ? some : others).first().sender;
+        return (others.isEmpty() || OLDEST_FIRST.compare(some.first(), others.first()) < 0 ? some : others)
+                .first()
+                .sender;
     }
 
     /** An overdue ticket that is still open fails if its node falls silent. */
@@ -308,7 +316,8 @@ long untakenBytes;
         return page;
     }
 
-    private Entry open(Page page, long triedNanos, String sender) { var ticket = new Entry(page, triedNanos, sender);
+    private Entry open(Page page, long triedNanos, String sender) {
+        var ticket = new Entry(page, triedNanos, sender);
         page.open.add(ticket);
         return ticket;
     }
@@ -332,9 +341,12 @@ long untakenBytes;
             charge(page, size);
             if (rows != null) {
                 page.unasked.add(ticket);
- page.untaken.add(ticket);
- page.untakenBytes += rows.bytes();
- page.blind.remove(ticket); } } else { overflow(ticket, lapseNanos);
+                page.untaken.add(ticket);
+                page.untakenBytes += rows.bytes();
+                page.blind.remove(ticket);
+            }
+        } else {
+            overflow(ticket, lapseNanos);
         }
     }
 
@@ -342,7 +354,8 @@ long untakenBytes;
         Page page = ticket.page;
         markFailed(ticket, lapseNanos);
         Entry before = (page.overflow == null || page.overflow.closed) ? ticket : page.overflow;
-        Entry merged = open(page, before.triedNanos + Math.min(0, ticket.triedNanos - before.triedNanos), before.sender);
+        Entry merged =
+                open(page, before.triedNanos + Math.min(0, ticket.triedNanos - before.triedNanos), before.sender);
         markFailed(merged, lapseNanos + Math.max(0, before.lapseNanos - lapseNanos));
         close(before);
         close(ticket);
@@ -355,22 +368,22 @@ long untakenBytes;
         ticket.page.usedNanos = env.nanos();
         ticket.page.open.remove(ticket);
         ticket.page.failed.add(ticket);
- ticket.page.blind.add(ticket);
- ticket.page.unlisted.add(ticket);
+        ticket.page.blind.add(ticket);
+        ticket.page.unlisted.add(ticket);
         ticket.page.lapsing.add(ticket);
     }
 
     private synchronized void close(Entry ticket) {
         if (!ticket.closed) {
             ticket.closed = true;
- take(ticket);
- ticket.rows = null;
+            take(ticket);
+            ticket.rows = null;
             ticket.page.open.remove(ticket);
             ticket.page.usedNanos = env.nanos();
             if (ticket.failed) {
                 ticket.page.failed.remove(ticket);
- ticket.page.blind.remove(ticket);
- ticket.page.unlisted.remove(ticket);
+                ticket.page.blind.remove(ticket);
+                ticket.page.unlisted.remove(ticket);
                 ticket.page.lapsing.remove(ticket);
                 ticket.page.unasked.remove(ticket);
                 charge(ticket.page, -ticket.charged);

@@ -55,7 +55,7 @@ final class FailedWrites implements Tickets {
 
             @Override
             public void fail(Writes writes) {
- ticket.setSender(writes.senderName());
+                ticket.setSender(writes.senderName());
                 accounts.named(space)
                         .ifPresentOrElse(
                                 account -> onRefused(ticket, space, writes.inSpace(account.number), env.nanos()),
@@ -106,7 +106,8 @@ final class FailedWrites implements Tickets {
         onRefused(space, request, failedNanos - Freshness.PROMISED_NANOS, failedNanos);
         if (request.holdingNanos() > request.givenUpNanos() + Freshness.PROMISED_NANOS) {
             fail(
-                    voice.book.open(space, env.nanos() - request.holdingNanos(), request.senderName()), space,
+                    voice.book.open(space, env.nanos() - request.holdingNanos(), request.senderName()),
+                    space,
                     request,
                     failedNanos + Freshness.LAPSE_NANOS,
                     SortedRows::pickMarks);
@@ -117,7 +118,8 @@ final class FailedWrites implements Tickets {
     void onNamed(String space, Writes request, long sentNanos) {
         long lastsNanos = request.givenUpNanos() == 0 ? 0 : Freshness.LAPSE_NANOS - request.givenUpNanos();
         fail(
-                voice.book.open(space, sentNanos - request.waitingNanos(), request.senderName()), space,
+                voice.book.open(space, sentNanos - request.waitingNanos(), request.senderName()),
+                space,
                 request,
                 env.nanos() + Math.max(lastsNanos, NAMED_NANOS),
                 rows -> rows.pick(Masks.ALL));
@@ -161,7 +163,8 @@ final class FailedWrites implements Tickets {
         long wayNanos = piece.request.arrival.earliestNanos() - piece.request.sentNanos;
         if (wayNanos > Freshness.PROMISED_NANOS && piece.broughtNews()) {
             voice.book
-                    .open(piece.request.account.name(), piece.request.sentNanos, ticket.sender()).fail(nowNanos + Math.min(wayNanos + Freshness.GRACE_NANOS, Freshness.LAPSE_NANOS));
+                    .open(piece.request.account.name(), piece.request.sentNanos, ticket.sender())
+                    .fail(nowNanos + Math.min(wayNanos + Freshness.GRACE_NANOS, Freshness.LAPSE_NANOS));
         }
         long failedShards = byLedger ? piece.staleShards : Masks.ALL;
         if (failedShards == 0) {

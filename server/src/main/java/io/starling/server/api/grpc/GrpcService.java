@@ -354,8 +354,9 @@ public final class GrpcService {
             connection.onAdmitted();
             Call<T> started;
             try {
-                Scope scope = Scope.of(ports, caller, role, headers.get(CallHeaders.SPACE)).calledBy(headers.get(CallHeaders.CLIENT));
- scope.checkMade(headers.get(CallHeaders.SPACE_MADE));
+                Scope scope = Scope.of(ports, caller, role, headers.get(CallHeaders.SPACE))
+                        .calledBy(headers.get(CallHeaders.CLIENT));
+                scope.checkMade(headers.get(CallHeaders.SPACE_MADE));
                 started = maker.apply(new Call.Start(call, headers, scope, memory, workers));
             } catch (Scope.Refused refused) {
                 if (role == Role.STATUS) {

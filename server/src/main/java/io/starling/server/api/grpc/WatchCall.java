@@ -1,6 +1,5 @@
 package io.starling.server.api.grpc;
 
-import io.starling.cluster.timeline.Causes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
@@ -8,6 +7,7 @@ import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.timeline.Causes;
 import io.starling.model.QueryRules;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Standstill;

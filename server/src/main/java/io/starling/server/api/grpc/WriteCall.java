@@ -79,7 +79,8 @@ final class WriteCall extends RepliedCall<Writes> {
     @Override
     void drop(Guarded.Incoming<Writes> incoming) {
         if (isAwaited()) {
-            incoming.ifValid(request -> writers.onLost(scope.space, connection().earliestNanos(), request.sentBy(scope.client)));
+            incoming.ifValid(
+                    request -> writers.onLost(scope.space, connection().earliestNanos(), request.sentBy(scope.client)));
         }
     }
 
@@ -138,7 +139,10 @@ final class WriteCall extends RepliedCall<Writes> {
             fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
-            writes.write(request.sentBy(scope.client).withCopies(copies).byOperator(roles.contains(Role.OPERATOR)), arrival(), reply);
+            writes.write(
+                    request.sentBy(scope.client).withCopies(copies).byOperator(roles.contains(Role.OPERATOR)),
+                    arrival(),
+                    reply);
         }
     }
 

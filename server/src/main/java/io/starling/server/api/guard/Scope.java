@@ -1,6 +1,5 @@
 package io.starling.server.api.guard;
 
-import io.starling.model.BadInput;
 import com.google.common.base.CharMatcher;
 import io.grpc.Status;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -9,6 +8,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.port.Unready;
+import io.starling.model.BadInput;
 import io.starling.model.SpaceRules;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -35,7 +35,7 @@ public final class Scope {
 
     private static final int MOST_CLIENT_BYTES = 64;
 
- public final Caller caller;
+    public final Caller caller;
     public final String space;
     public final Ports ports;
     /** The name that the caller has given itself, if any. */
@@ -45,7 +45,7 @@ public final class Scope {
     private final boolean shared;
 
     private Scope(Caller caller, String space, Ports ports, String client, boolean chosen, boolean shared) {
- this.client = client;
+        this.client = client;
         this.caller = caller;
         this.space = space;
         this.ports = ports;
@@ -71,7 +71,8 @@ public final class Scope {
         Optional<Ports> ports = node.spaces().find(space);
         // By an old list, a read might reach a deleted space of the same name. The ledger refuses such a write.
         if (ports.isPresent() && (current || needed != Role.READ || space.equals(SpaceRules.DEFAULT))) {
-            return new Scope(caller, space, ports.get(), "", named != null, mayBeShared(node.admin(), Optional.of(node)));
+            return new Scope(
+                    caller, space, ports.get(), "", named != null, mayBeShared(node.admin(), Optional.of(node)));
         } else if (current) {
             throw new Refused(HttpResponseStatus.NOT_FOUND, Status.Code.NOT_FOUND, SpaceRules.unknown(space));
         }
@@ -85,7 +86,8 @@ public final class Scope {
     public Scope calledBy(@Nullable String name) {
         if (name == null) {
             return this;
-        } else if (name.length() > MOST_CLIENT_BYTES || !CharMatcher.inRange(' ', '~').matchesAllOf(name)) {
+        } else if (name.length() > MOST_CLIENT_BYTES
+                || !CharMatcher.inRange(' ', '~').matchesAllOf(name)) {
             throw BadInput.of("Starling-Client must have at most %d printable ASCII characters", MOST_CLIENT_BYTES);
         }
         return new Scope(caller, space, ports, name, chosen, shared);

@@ -148,7 +148,8 @@ final class RequestChecks {
         }
         try {
             exchange.setScope(
-                    Scope.of(ports, caller, needed, named.stream().findAny().orElse(null)).calledBy(exchange.request.headers().get(CallHeaders.CLIENT.name())));
+                    Scope.of(ports, caller, needed, named.stream().findAny().orElse(null))
+                            .calledBy(exchange.request.headers().get(CallHeaders.CLIENT.name())));
         } catch (Scope.Refused refused) {
             throw new Refusal(refused.http, refused.reason);
         }

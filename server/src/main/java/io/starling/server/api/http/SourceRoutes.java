@@ -47,7 +47,9 @@ final class SourceRoutes {
                 .setHoldingMs(Ints.saturatedCast(UrlParameters.whole(exchange.request, MS)));
         WritePort port = exchange.ports().writes();
         port.write(
-                Writes.of(word.build()).sentBy(exchange.scope().client).stamped(StampHeaders.read(exchange.request.headers())),
+                Writes.of(word.build())
+                        .sentBy(exchange.scope().client)
+                        .stamped(StampHeaders.read(exchange.request.headers())),
                 Arrival.live(port.nanos()),
                 reply -> exchange.run(() -> answer(exchange, "{}\n")));
     }
@@ -66,7 +68,9 @@ final class SourceRoutes {
             Writes named = WriteLines.encode(new ByteBuilder().add(lines));
             named.restrict();
             port.write(
-                    named.named(waitingNanos, givenUpNanos).sentBy(exchange.scope().client).stamped(stamp),
+                    named.named(waitingNanos, givenUpNanos)
+                            .sentBy(exchange.scope().client)
+                            .stamped(stamp),
                     arrival,
                     reply -> exchange.run(() -> answer(
                             exchange,

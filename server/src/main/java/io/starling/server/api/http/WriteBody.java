@@ -273,7 +273,9 @@ final class WriteBody implements Body, Lines.Taker {
         var answered = new CompletableFuture<WriteReply>();
         writes.write(
                 new Writes(request.array(), request.size())
-                        .sentBy(exchange.scope().client).withCopies(copies).stamped(stamp)
+                        .sentBy(exchange.scope().client)
+                        .withCopies(copies)
+                        .stamped(stamp)
                         .heldFor(heldNanos)
                         .inTurn(endless == null ? takeTurn() : endless.takeTurn(answered)),
                 batch.oldest,

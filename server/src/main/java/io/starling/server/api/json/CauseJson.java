@@ -16,7 +16,8 @@ public final class CauseJson {
 
     /** With the comma before it. */
     public static byte[] of(StaleCause cause) {
-        ByteBuilder json = new ByteBuilder().add(ascii(",\"staleBecause\":{\"cause\":")).quoted(cause.getCause());
+        ByteBuilder json =
+                new ByteBuilder().add(ascii(",\"staleBecause\":{\"cause\":")).quoted(cause.getCause());
         if (!cause.getSender().isEmpty()) {
             json.add(ascii(",\"sender\":")).quoted(cause.getSender());
         }

@@ -1,6 +1,5 @@
 package io.starling.server.api.json;
 
-import io.starling.api.v1.StaleCause;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.StoredObject;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -63,19 +63,20 @@ public final class ResultWriter {
         long snapshot = 0;
         long count = 0;
         boolean stale = false;
- byte[] cause = CauseJson.NONE;
+        byte[] cause = CauseJson.NONE;
         for (Fields field = new Fields(part.array(), part.from(), part.to()); field.next(); ) {
             snapshot = field.number() == Answer.SNAPSHOT_FIELD_NUMBER ? field.value() : snapshot;
             count = field.number() == Answer.COUNT_FIELD_NUMBER ? field.value() : count;
             stale |= field.number() == Answer.STALE_FIELD_NUMBER && field.value() != 0;
             if (field.number() == Answer.STALE_BECAUSE_FIELD_NUMBER) {
-                cause = CauseJson.of(StaleCause.parser().parseFrom(field.bytes(), field.start(), field.end() - field.start()));
+                cause = CauseJson.of(
+                        StaleCause.parser().parseFrom(field.bytes(), field.start(), field.end() - field.start()));
             }
         }
         json.writeStartObject();
         snapshot(snapshot, stale);
- json.writeRaw(new String(cause, StandardCharsets.UTF_8));
- if (query.getNearest().hasRoad()) {
+        json.writeRaw(new String(cause, StandardCharsets.UTF_8));
+        if (query.getNearest().hasRoad()) {
             road(part);
         }
         if (query.getCount()) {

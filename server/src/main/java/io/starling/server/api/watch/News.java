@@ -23,7 +23,7 @@ final class News {
 
     long snapshot;
     /** From {@link CauseJson}. It is empty unless the result is stale. */
- byte[] cause = CauseJson.NONE;
+    byte[] cause = CauseJson.NONE;
 
     /** False while pieces of the result are still to come. */
     boolean whole;

@@ -1,7 +1,7 @@
 package io.starling.server.api.watch;
 
-import io.starling.server.api.json.CauseJson;
 import io.starling.server.api.exchange.LineOutput;
+import io.starling.server.api.json.CauseJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

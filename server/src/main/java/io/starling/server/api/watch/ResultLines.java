@@ -109,7 +109,8 @@ final class ResultLines {
         return output.next()
                 .add(result.lineStart)
                 .add(digits.array(), 0, digits.size())
-                .add(news.cause.length > 0 ? STALE : FRESH).add(news.cause);
+                .add(news.cause.length > 0 ? STALE : FRESH)
+                .add(news.cause);
     }
 
     private static ByteBuilder members(List<byte[]> members, HeldResult result, News news, LineOutput output)

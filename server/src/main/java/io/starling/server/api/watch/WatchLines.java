@@ -1,7 +1,5 @@
 package io.starling.server.api.watch;
 
-import io.starling.api.v1.StaleCause;
-import io.starling.server.api.json.CauseJson;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.ChangeReader;
@@ -9,11 +7,13 @@ import io.starling.api.Fields;
 import io.starling.api.PackedResults;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.WatchFrame;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.CauseJson;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.ReadyMembers;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -153,7 +153,7 @@ final class WatchLines {
         Progress progress = null;
         long snapshot = 0;
         boolean stale = false;
- byte[] cause = CauseJson.LATE;
+        byte[] cause = CauseJson.LATE;
         byte[] frame = frames.open(index).bytes();
         packed.open(frame, 0, 0);
         for (Fields field = frames.open(index); field.next(); ) {
@@ -166,7 +166,8 @@ final class WatchLines {
                 case WatchFrame.PACKED_FIELD_NUMBER -> packed.open(frame, field.start(), field.end());
                 case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = field.value();
                 case WatchFrame.STALE_FIELD_NUMBER -> stale = field.value() != 0;
- case WatchFrame.STALE_BECAUSE_FIELD_NUMBER -> cause = CauseJson.of(StaleCause.parser().parseFrom(field.bytes(), field.start(), length));
+                case WatchFrame.STALE_BECAUSE_FIELD_NUMBER ->
+                    cause = CauseJson.of(StaleCause.parser().parseFrom(field.bytes(), field.start(), length));
                 default -> {}
             }
         }
@@ -243,8 +244,7 @@ final class WatchLines {
     }
 
     /** The reader of changes is at its change. */
-    private void onResult(LineOutput output, int number, boolean more, long snapshot, byte[] cause)
-            throws IOException {
+    private void onResult(LineOutput output, int number, boolean more, long snapshot, byte[] cause) throws IOException {
         HeldResult held = numbered(number);
         if (held == null) {
             return; // The reader has dropped it, and the gateway had not heard yet.

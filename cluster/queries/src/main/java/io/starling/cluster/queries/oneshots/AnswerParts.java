@@ -1,16 +1,15 @@
 package io.starling.cluster.queries.oneshots;
 
-import io.starling.cluster.queries.plans.Extent;
-import io.starling.cluster.queries.plans.Plan;
-import io.starling.api.v1.StaleCause;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedMember;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.StaleCause;
 import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.changes.Unpacker;
 import io.starling.cluster.port.Answers;
+import io.starling.cluster.queries.plans.Extent;
+import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.queries.plans.Search;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 
 /**
  * Splices a one-shot query's answer from its changes, part by part. They are read newest first,
@@ -67,7 +67,8 @@ final class AnswerParts implements Answers {
 
     /** The first change is a reset. */
     static AnswerParts of(List<Piece> changes, Plan plan, Search search, long snapshot, Verdicts verdicts) {
-        Optional<StaleCause> stale = verdicts.of(snapshot, () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0));
+        Optional<StaleCause> stale =
+                verdicts.of(snapshot, () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0));
         return new AnswerParts(changes, search, snapshot, stale);
     }
 
@@ -82,7 +83,7 @@ final class AnswerParts implements Answers {
         this.changes = changes;
         ranked = search.isNearest();
         var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale.isPresent());
- stale.ifPresent(answer::setStaleBecause);
+        stale.ifPresent(answer::setStaleBecause);
         if (search.counts()) {
             read(changes.get(0));
             answer.setCount(reader.count());

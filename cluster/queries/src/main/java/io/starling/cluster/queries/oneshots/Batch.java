@@ -54,7 +54,8 @@ final class Batch implements Audience {
                 .toList();
     }
 
-    /** The newest snapshot from its floor to the top at which all its queries are exact, or 0. */ long commonSnapshot(long top) {
+    /** The newest snapshot from its floor to the top at which all its queries are exact, or 0. */
+    long commonSnapshot(long top) {
         if (withoutResult > 0 || floor == 0) {
             return 0;
         }

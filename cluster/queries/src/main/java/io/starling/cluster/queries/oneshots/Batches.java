@@ -79,12 +79,13 @@ public final class Batches {
     public void reply() {
         for (Batch batch : List.copyOf(pending)) {
             plans.publish(batch);
-            var verdicts = new Verdicts(timeline, batch.queries.get(0).request.search().space, batch.reply.isShownIds(), env.nanos());
- long snapshot = batch.commonSnapshot(verdicts.through());
+            var verdicts = new Verdicts(
+                    timeline, batch.queries.get(0).request.search().space, batch.reply.isShownIds(), env.nanos());
+            long snapshot = batch.commonSnapshot(verdicts.through());
             if (!batch.failure.isEmpty()) {
                 fail(batch, batch.failure);
             } else if (snapshot != 0) {
-                
+
                 List<Answers> answers = batch.queries.stream()
                         .map(query -> query.answer(snapshot, verdicts))
                         .toList();

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.oneshots;
 
-import io.starling.cluster.queries.plans.Search;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Answers;
@@ -11,6 +10,7 @@ import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.queries.plans.Search;
 import io.starling.cluster.queries.plans.Touched;
 import io.starling.cluster.timeline.Timeline;
 import java.util.ArrayDeque;
@@ -53,7 +53,7 @@ public final class OneShots implements Audience {
     private final List<OneShot> unstarted = new ArrayList<>();
     private final ArrayDeque<OneShot> awaitingBarrier = new ArrayDeque<>();
     private final ArrayDeque<OneShot> decided = new ArrayDeque<>();
- private final List<OneShot> awaitingLists = new ArrayList<>();
+    private final List<OneShot> awaitingLists = new ArrayList<>();
 
     /** What the unsent answers take, with those of batches. */
     private long answerBytes;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Where an object must be reported, before or after a write, for that write to change one result. It leaves the filter aside,
  * since writes change tags, marks and fields too.
  */
-public record Extent(Box bounds, Predicate<Spot> test, @Nullable Set<String> ids) implements Spots.Shape {
+public record Extent(
+        Box bounds, Predicate<Spot> test, @Nullable Set<String> ids) implements Spots.Shape {
     private static final Extent EVERYWHERE = new Extent(Box.GLOBE, spot -> true, null);
 
     /** Distances are right to a millimetre, and are kept as floats. */
@@ -75,7 +76,10 @@ public record Extent(Box bounds, Predicate<Spot> test, @Nullable Set<String> ids
             }
             case CIRCLE -> {
                 Circle circle = query.getCircle();
-                known.getCircleBuilder().setLon(circle.getLon()).setLat(circle.getLat()).setMeters(circle.getMeters());
+                known.getCircleBuilder()
+                        .setLon(circle.getLon())
+                        .setLat(circle.getLat())
+                        .setMeters(circle.getMeters());
             }
             case WITHIN -> known.setWithin(query.getWithin());
             case IDS -> known.setIds(query.getIds());

@@ -49,12 +49,16 @@ final class Eager implements Progression {
         long top = staleness.sendsThrough();
         long lead = Math.min(top, coverage.lead(timeline.newest()));
         boolean allStale = staleness.areAllStale(lead, nowNanos);
-        BitSet stale = allStale ? toldStale : coverage.behind(timeline.freshFrom(outlet.space, staleness.leave(nowNanos), nowNanos));
+        BitSet stale = allStale
+                ? toldStale
+                : coverage.behind(timeline.freshFrom(outlet.space, staleness.leave(nowNanos), nowNanos));
         BitSet newlyStale = (BitSet) stale.clone();
         newlyStale.andNot(toldStale);
         toldStale.and(stale); // Storing the new set in this old object would make work for the collector.
         toldStale.or(stale);
-        LongSortedSet reached = newlyReached(top, nowNanos); if (overdue || touched
+        LongSortedSet reached = newlyReached(top, nowNanos);
+        if (overdue
+                || touched
                 || allStale != toldAllStale
                 || !newlyStale.isEmpty()
                 || ((outlet.hasNews() || lead > snapshot) && isWorthTelling(lead, snapshot, nowNanos))) {
@@ -79,7 +83,7 @@ final class Eager implements Progression {
     @Override
     public void setAside(int queries, long nowNanos) {
         outlet.staleness.review(outlet.reaches, snapshot, nowNanos);
- outlet.sendThrough(outlet.staleness.sendsThrough(), null, nowNanos);
+        outlet.sendThrough(outlet.staleness.sendsThrough(), null, nowNanos);
     }
 
     @Override
@@ -98,7 +102,7 @@ final class Eager implements Progression {
         Progress.Builder progress =
                 Progress.newBuilder().setBehind(UnsafeByteOperations.unsafeWrap(behind.toByteArray()));
         newlyStale.stream().forEach(progress::addExcept);
- outlet.blame(progress, toldStale.cardinality(), coverage.gaps.prolongedAmong(toldStale));
+        outlet.blame(progress, toldStale.cardinality(), coverage.gaps.prolongedAmong(toldStale));
         outlet.sendThrough(at, progress, nowNanos);
         coverage.gaps.onTold(at, behind);
         snapshot = Math.max(snapshot, at);
@@ -113,7 +117,8 @@ final class Eager implements Progression {
             }
         });
         for (Coverage.Tie tie : coverage.ties()) {
-            long newest = tie.reported.before(top + 1); if (newest <= tie.told || !isWorthTelling(newest, tie.told, nowNanos)) {
+            long newest = tie.reported.before(top + 1);
+            if (newest <= tie.told || !isWorthTelling(newest, tie.told, nowNanos)) {
                 continue;
             }
             for (long each = newest; each > tie.told && each >= tie.from; each = tie.reported.before(each)) {

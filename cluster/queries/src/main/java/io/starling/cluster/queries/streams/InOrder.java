@@ -90,7 +90,9 @@ final class InOrder implements Progression {
     public boolean send(boolean overdue, int queries, long nowNanos) {
         Staleness staleness = outlet.staleness;
         boolean touched = staleness.review(outlet.reaches, snapshot, nowNanos);
-        if (!overdue && !touched && nowNanos - sentNanos < NANOS_PER_STALE_QUERY * (staleQueries() + staleness.markedQueries())) {
+        if (!overdue
+                && !touched
+                && nowNanos - sentNanos < NANOS_PER_STALE_QUERY * (staleQueries() + staleness.markedQueries())) {
             return false;
         }
         boolean first = snapshot == 0;
@@ -117,7 +119,7 @@ final class InOrder implements Progression {
         Progress.Builder progress = Progress.newBuilder();
         left.stream().filter(number -> !unseen.get(number)).forEach(progress::addExcept);
         outlet.blame(progress, progress.getExceptCount(), coverage.gaps.prolongedAmong(left));
- outlet.sendThrough(next, progress, nowNanos);
+        outlet.sendThrough(next, progress, nowNanos);
         coverage.gaps.onTold(next, left);
         snapshot = next;
         excepted.clear(); // Storing the new set in this old object would make work for the collector.
@@ -156,7 +158,7 @@ final class InOrder implements Progression {
     /** The newest snapshot at which all that is worth waiting for is exact, or else that of the last progress. */
     private long choose(int queries, long nowNanos) {
         long most = outlet.staleness.sendsThrough();
- long lead = Math.min(most, coverage.lead(timeline.newest()));
+        long lead = Math.min(most, coverage.lead(timeline.newest()));
         boolean patient = timeline.ageNanos(snapshot, nowNanos) < Freshness.AWAITED_NANOS;
         List<Coverage.Tie> ties = new ArrayList<>();
         Coverage.Tie last = null;

@@ -1,23 +1,23 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.plans.Plan;
-import io.starling.cluster.timeline.Spot;
-import io.starling.cluster.timeline.Causes;
-import io.starling.api.v1.StaleCause;
-import java.util.function.IntFunction;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
+import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.WatchFrame;
 import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.port.QueryPort.Subscriber;
+import io.starling.cluster.queries.plans.Plan;
+import io.starling.cluster.timeline.Causes;
+import io.starling.cluster.timeline.Spot;
 import io.starling.cluster.timeline.Timeline;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,17 +30,19 @@ final class Outlet {
     private static final long BACKLOG_BYTES_PER_QUERY = 256;
     private static final int RECEIPT_BYTES_PER_FRAME = 512 << 10;
     private static final int MOST_CAUSES_WITH_IDS = 16;
- private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     final int space;
     final Subscriber subscriber;
     final HeldResults results;
     final Pings pings;
- final Staleness staleness;
- final Reaches reaches = new Reaches(number -> this.plans.apply(number));
+    final Staleness staleness;
+    final Reaches reaches = new Reaches(number -> this.plans.apply(number));
 
-/** Gives the stream's queries by their numbers. */
- IntFunction<Plan> plans = number -> { throw new IllegalStateException("The outlet has no stream yet"); };
+    /** Gives the stream's queries by their numbers. */
+    IntFunction<Plan> plans = number -> {
+        throw new IllegalStateException("The outlet has no stream yet");
+    };
     /** The subscriber has asked for packed results. */
     boolean packed;
 
@@ -54,8 +56,8 @@ final class Outlet {
     private @Nullable LateResults late;
     private long limitBytes = BASE_BACKLOG_BYTES;
     private int lateQueries;
- private int costlyQueries;
- private long readNanos;
+    private int costlyQueries;
+    private long readNanos;
     private long lastBacklogBytes;
     private long lastTakenBytes;
 
@@ -71,8 +73,9 @@ final class Outlet {
         this.spares = spares;
         this.lateShared = lateShared;
         results = new HeldResults(spares);
- staleness = new Staleness(timeline, space, subscriber.isShownIds());
- pings = staleness.pings; }
+        staleness = new Staleness(timeline, space, subscriber.isShownIds());
+        pings = staleness.pings;
+    }
 
     boolean isSlow() {
         return late != null;
@@ -197,7 +200,8 @@ final class Outlet {
         for (int i = 0; i < progress.size(); i++) {
             Progress.Builder each = progress.get(i);
             // One that has turned stale while it waited would say so of all queries.
-            if (staleness.areAllStale(each.getSnapshot(), nowNanos) && !staleness.areAllStale(progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
+            if (staleness.areAllStale(each.getSnapshot(), nowNanos)
+                    && !staleness.areAllStale(progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
                 progress.get(i + 1).addAllExcept(each.getExceptList());
             } else {
                 send(some, each.getSnapshot(), each, nowNanos);
@@ -210,7 +214,8 @@ final class Outlet {
         boolean last = false;
         while (!last && (progress != null || from.oldest() <= snapshot)) {
             long own = Math.min(snapshot, from.oldest());
-            WatchFrame.Builder rest = WatchFrame.newBuilder().setSnapshot(own).setStale(staleness.areAllStale(own, nowNanos));
+            WatchFrame.Builder rest =
+                    WatchFrame.newBuilder().setSnapshot(own).setStale(staleness.areAllStale(own, nowNanos));
             staleness.onSent(own);
             if (rest.getStale()) {
                 rest.setStaleBecause(timeline.whyStale(space, own, nowNanos));
@@ -221,7 +226,7 @@ final class Outlet {
             ProtoBuffer frame = from.take(own, packed);
             last = own == snapshot && from.oldest() > snapshot;
             if (last && progress != null) {
-                
+
                 progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(space, nowNanos));
                 progress.setOutOfTouch(timeline.isOutOfTouch(nowNanos));
                 progress.setStaleBefore(timeline.staleBefore(space));
@@ -244,18 +249,20 @@ final class Outlet {
             if (spot == null || allStale) {
                 return null;
             }
-            StaleCause cause = causes.size() < MOST_CAUSES_WITH_IDS ? staleness.causeOf(spot) : Causes.write(spot, false);
+            StaleCause cause =
+                    causes.size() < MOST_CAUSES_WITH_IDS ? staleness.causeOf(spot) : Causes.write(spot, false);
             causes.add(cause);
             return cause;
         });
-        frames.forEach((cause, frame) ->
-                send(frame, WatchFrame.newBuilder().setSnapshot(snapshot).setStale(true).setStaleBecause(cause)));
+        frames.forEach((cause, frame) -> send(
+                frame,
+                WatchFrame.newBuilder().setSnapshot(snapshot).setStale(true).setStaleBecause(cause)));
     }
 
     /** Gives a progress the cause of the queries that are stale by themselves, of which so many have been set aside. */
     void blame(Progress.Builder progress, int stale, int costly) {
         costlyQueries = Math.min(costly, stale);
- lateQueries = stale - costlyQueries;
+        lateQueries = stale - costlyQueries;
         if (stale > 0) {
             progress.setStaleBecause(2 * costly > stale ? Causes.COSTLY : Causes.LATE);
         }

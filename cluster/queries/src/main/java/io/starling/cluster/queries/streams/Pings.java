@@ -1,8 +1,8 @@
 package io.starling.cluster.queries.streams;
 
-import java.util.OptionalLong;
 import io.starling.cluster.env.Freshness;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** A stream's recent pings, and when each arrived. */

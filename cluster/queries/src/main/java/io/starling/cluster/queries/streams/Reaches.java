@@ -24,7 +24,8 @@ final class Reaches {
         if (number >= words.length) {
             words = Arrays.copyOf(words, 2 * number + 1);
         }
-        words[number] = (long) members << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits((float) meters));
+        words[number] =
+                (long) members << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits((float) meters));
     }
 
     /** 0 unless it is a nearest query. */

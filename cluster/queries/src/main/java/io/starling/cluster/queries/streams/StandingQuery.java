@@ -55,8 +55,8 @@ final class StandingQuery extends Plan {
         stream.answered += answered ? 0 : 1;
         answered = true;
         stream.coverage.gaps.close(number, snapshot);
- stream.outlet.reaches.answered.set(number);
- stream.outlet.staleness.onReach(number);
+        stream.outlet.reaches.answered.set(number);
+        stream.outlet.staleness.onReach(number);
     }
 
     @Override

@@ -67,14 +67,14 @@ final class WatchStream implements Audience {
         progressNanos = nowNanos - Streams.HEARTBEAT_NANOS;
         pace = new FirstResultPace(nowNanos);
         progression = new InOrder(timeline, coverage, outlet);
- outlet.plans = this::numbered;
+        outlet.plans = this::numbered;
     }
 
     /** It has had no query yet. */
     void begin(boolean eager, boolean packed) {
         progression = eager ? new Eager(timeline, coverage, outlet) : progression;
         outlet.packed = packed;
- outlet.staleness.eager = eager;
+        outlet.staleness.eager = eager;
     }
 
     int queries() {
@@ -111,8 +111,8 @@ final class WatchStream implements Audience {
         coverage.gaps.remove(query.number);
         progression.forget(query.number);
         outlet.discard(query.number);
- outlet.reaches.answered.clear(query.number);
- outlet.staleness.forget(query.number);
+        outlet.reaches.answered.clear(query.number);
+        outlet.staleness.forget(query.number);
         if (!leftBehind.isEmpty()) {
             leftBehind.remove(query.number);
         }
