@@ -64,6 +64,9 @@ final class WatchStream extends Link implements Registration.Feed {
 
         boolean isMonitored();
 
+        /** Whether every gateway takes the fields that 0.7.0 would refuse. */
+        boolean hasNewFields();
+
         void report(StreamProgress progress);
     }
 
@@ -113,6 +116,8 @@ final class WatchStream extends Link implements Registration.Feed {
     private @Nullable StaleCause staleBecause;
 
     private long progressNanos;
+    private long framesRead;
+    private boolean countsFrames;
     private long firstHeardNanos = Long.MAX_VALUE;
     private int feeding;
     private int unreportedResults;
@@ -242,7 +247,8 @@ final class WatchStream extends Link implements Registration.Feed {
 
     void ping() {
         if (hasRoom() || !wasHeard()) {
-            outgoing.add(WatchOp.newBuilder().setPing(pings.next(loop.now())));
+            countsFrames |= watcher.hasNewFields();
+outgoing.add(WatchOp.newBuilder().setPing(pings.next(loop.now())).setFramesRead(countsFrames ? framesRead : 0));
         }
     }
 
@@ -290,6 +296,7 @@ final class WatchStream extends Link implements Registration.Feed {
         long beganNanos = heardNanos();
         firstHeardNanos = Math.min(firstHeardNanos, heardNanos());
         frame.open(message, length);
+        framesRead++;
         synchronized (watcher.resultLock()) {
             frame.receipts.forEach(this::onReceipt);
             staleBecause = frame.staleBecause == null ? staleBecause : frame.staleBecause;

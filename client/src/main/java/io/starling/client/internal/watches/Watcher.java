@@ -46,8 +46,8 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
 
     private static final int MOST_STREAMS_THROUGH_A_BALANCER = 8;
 
-    /** Below it a gateway may run 0.7.0, which refuses a watch with that field. */
-    private static final int LEVEL_OF_LAST_METERS = 7;
+    /** Below it a gateway may run 0.7.0, which refuses a field that it does not know. */
+    private static final int LEVEL_OF_NEW_FIELDS = 7;
 
     /** A query that moves is started again in the cluster, which can start some tens of thousands a second. */
     private static final long NANOS_PER_MOVE = 50_000;
@@ -245,7 +245,7 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
         var held = Watch.newBuilder();
         if (query.askedArea) {
             held.setSince(query.shown.exactAt);
-        } else if (directory.level() >= LEVEL_OF_LAST_METERS) {
+        } else if (hasNewFields()) {
             held.setLastMeters((float) query.shown.farthestMeters());
         }
         return held.build();
@@ -343,6 +343,11 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
     @Override
     public void onFrame(long beganNanos) {
         workload.workedSince(beganNanos);
+    }
+
+    @Override
+    public boolean hasNewFields() {
+        return directory.level() >= LEVEL_OF_NEW_FIELDS;
     }
 
     @Override

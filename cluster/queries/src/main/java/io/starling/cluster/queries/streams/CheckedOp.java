@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A subscriber's operation that has been checked. A watch has a request or an error, and no other operation has either.
  *
  * @param number a watch's version, or a ping's token
+ * @param since a watch's, or with a ping how many frames the subscriber has read
  */
 record CheckedOp(
         WatchOp.OpCase kind,
@@ -27,7 +28,7 @@ record CheckedOp(
     /** Runs on the subscriber's thread. */
     static CheckedOp of(Account space, WatchOp op, Searches searches, long nowNanos) {
         if (!op.hasWatch()) {
-            return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), 0, null, "", nowNanos);
+            return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), op.getFramesRead(), null, "", nowNanos);
         }
         Watch watch = op.getWatch();
         Request request = null;

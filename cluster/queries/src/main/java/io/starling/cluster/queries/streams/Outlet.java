@@ -35,6 +35,7 @@ final class Outlet {
     final int space;
     final Subscriber subscriber;
     final HeldResults results;
+    final Unread unread = new Unread();
     final Pings pings;
     final Staleness staleness;
     final Reaches reaches = new Reaches(number -> this.plans.apply(number));
@@ -149,8 +150,8 @@ final class Outlet {
     /** Looks at the subscriber's backlog before some frames are sent. */
     void checkBacklog(int queries, IntPredicate wantsMoves, long nowNanos) {
         limitBytes = BASE_BACKLOG_BYTES + BACKLOG_BYTES_PER_QUERY * queries;
-        long backlogBytes = subscriber.backlogBytes();
-        long takenBytes = subscriber.takenBytes();
+        long backlogBytes = unread.isLate(nowNanos) ? Long.MAX_VALUE : subscriber.backlogBytes();
+        long takenBytes = subscriber.takenBytes() + unread.read(); // Either shows that it reads.
         boolean reads = backlogBytes < lastBacklogBytes || takenBytes > lastTakenBytes;
         lastTakenBytes = takenBytes;
         lastBacklogBytes = backlogBytes;
@@ -191,6 +192,7 @@ final class Outlet {
         ByteString sealedReceipts = owed.takeReceipts();
         if (!sealedReceipts.isEmpty()) {
             subscriber.frame(sealedReceipts);
+unread.onSent();
         }
         var some = new HeldResults(spares);
         List<Progress.Builder> progress = owed.takeSome(some, BASE_BACKLOG_BYTES);
@@ -287,6 +289,7 @@ final class Outlet {
         }
         frame.append(rest.build().toByteString());
         subscriber.frame(frame.view());
+unread.onSent();
         spares.give(frame);
     }
 }
