@@ -248,7 +248,8 @@ final class WatchStream extends Link implements Registration.Feed {
     void ping() {
         if (hasRoom() || !wasHeard()) {
             countsFrames |= watcher.hasNewFields();
-outgoing.add(WatchOp.newBuilder().setPing(pings.next(loop.now())).setFramesRead(countsFrames ? framesRead : 0));
+            outgoing.add(
+                    WatchOp.newBuilder().setPing(pings.next(loop.now())).setFramesRead(countsFrames ? framesRead : 0));
         }
     }
 

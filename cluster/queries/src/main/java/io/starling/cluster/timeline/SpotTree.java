@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class SpotTree {
     private static final int LEAF_SPOTS = 8;
 
+    /** To test its spots takes as long as so many looks at a node. */
+    private static final int STEPS_PER_LEAF = 32;
+
     private static final Comparator<Spot> ALONG_THE_CURVE = (one, other) -> {
         int lonBits = one.lonE7 ^ other.lonE7;
         int latBits = one.latE7 ^ other.latE7;
@@ -75,6 +78,7 @@ final class SpotTree {
     }
 
     private void search(int node, int from, int to, Spots.Shape shape, Touch touch) {
+        touch.steps++;
         if (!bounds[node].overlaps(shape.bounds()) || !touch.mayGainBy(oldestNanos[node])) {
             return;
         } else if (to - from > LEAF_SPOTS) {
@@ -83,6 +87,7 @@ final class SpotTree {
             search(2 * node + 1, middle, to, shape, touch);
             return;
         }
+        touch.steps += STEPS_PER_LEAF;
         for (int at = from; at < to; at++) {
             Spot spot = spots[at];
             if (spot.until > touch.from && shape.bounds().contains(spot.lonE7, spot.latE7) && shape.holds(spot)) {

@@ -1,5 +1,6 @@
 package io.starling.cluster.timeline;
 
+import io.starling.cluster.env.Freshness;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,7 +61,8 @@ public final class Spots {
     }
 
     /** Finds the shape's spots of later batches than this, and maybe of others, that count for the snapshot or a later one. */
-    public void search(Shape shape, long afterBatch, long snapshot, Touch touch) {
+    public void search(Shape shape, long afterBatch, long snapshot, long nowNanos, Touch touch) {
+        touch.overdueNanos = nowNanos - Freshness.PROMISED_NANOS;
         touch.oldest = null;
         touch.until = 0;
         touch.from = snapshot;

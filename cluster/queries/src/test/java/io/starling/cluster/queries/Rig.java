@@ -18,12 +18,16 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.Edition;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.LateList;
+import io.starling.cluster.wire.LateSpot;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.Region.Phase;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.Unlisted;
 import io.starling.cluster.wire.View;
 import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Box;
@@ -67,6 +71,9 @@ final class Rig {
     /** Whether the hosts take helpers for however little work, and those are real threads. */
     boolean realThreads;
 
+    /** Once it has some, the cuts say that just these writes are a second late, and a node keeps listing them. */
+    List<LateSpot> lateSpots = List.of();
+
     int changesPerCut = 12;
     int lostRegions;
     final Set<Box> lostBoxes = new HashSet<>();
@@ -90,6 +97,7 @@ final class Rig {
     private long version;
     private boolean packs;
     private long coveredNanos;
+    private long listSerial;
 
     /** Starts with four regions that meet in the middle of the town, one on each host. */
     Rig(long seed, int objects) {
@@ -400,9 +408,31 @@ final class Rig {
                     .setAskedNanos(agent.nanos())
                     .putWatermarkNanos(SpacePrefix.DEFAULT, watermarkNanos.applyAsLong(agent.nanos()))
                     .setCoveredNanos(coveredNanos);
+            if (!lateSpots.isEmpty()) {
+                listLateWrites(agent, cut.getClearBuilder());
+            }
             Envelope message = Envelope.newBuilder().setCut(cut).build();
             world.after(cutDelayNanos, () -> agent.send(new Address(GATEWAY, Address.QUERIES), message));
         }
+    }
+
+    private void listLateWrites(Env agent, ClearTimes.Builder clear) {
+        var list = LateList.newBuilder()
+                .setIncarnation(1)
+                .setSerial(++listSerial)
+                .setSaidTime(snapshot)
+                .setThrough(snapshot);
+        if (listSerial == 1) {
+            list.setWhole(true).addAllBegun(lateSpots).addSenders("sender");
+        }
+        agent.send(
+                new Address(GATEWAY, Address.QUERIES),
+                Envelope.newBuilder().setLate(list).build());
+        String space = new Accounts().nameOf(SpacePrefix.DEFAULT);
+        var edition = Edition.newBuilder().setNode(LEDGER).setIncarnation(1).setSerial(listSerial);
+        clear.setTime(snapshot)
+                .putNanosOfSpaces(space, agent.nanos() - millis(1000))
+                .putUnlisted(space, Unlisted.newBuilder().addEditions(edition).build());
     }
 
     private Env agent(String node) {

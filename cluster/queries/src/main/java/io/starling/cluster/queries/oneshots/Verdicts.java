@@ -41,7 +41,7 @@ final class Verdicts {
             return Optional.empty();
         }
         var touch = new Touch();
-        spots.search(extent.get(), 0, snapshot, touch);
+        spots.search(extent.get(), 0, snapshot, nowNanos, touch);
         Spot spot = touch.oldest;
         return spot != null && spot.triedNanos - leave.dueNanos() < 0
                 ? Optional.of(Causes.write(spot, showsIds))

@@ -192,7 +192,7 @@ final class Outlet {
         ByteString sealedReceipts = owed.takeReceipts();
         if (!sealedReceipts.isEmpty()) {
             subscriber.frame(sealedReceipts);
-unread.onSent();
+            unread.onSent();
         }
         var some = new HeldResults(spares);
         List<Progress.Builder> progress = owed.takeSome(some, BASE_BACKLOG_BYTES);
@@ -289,7 +289,7 @@ unread.onSent();
         }
         frame.append(rest.build().toByteString());
         subscriber.frame(frame.view());
-unread.onSent();
+        unread.onSent();
         spares.give(frame);
     }
 }

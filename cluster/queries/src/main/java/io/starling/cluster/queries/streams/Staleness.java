@@ -12,6 +12,7 @@ import io.starling.cluster.timeline.Timeline;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What one stream calls stale for the writes that its snapshots lack, and which of those writes its pongs therefore pass. */
@@ -21,6 +22,9 @@ final class Staleness {
 
     /** It stops so long after the last such write, or after all have turned stale anyway. */
     private static final long LINGER_NANOS = 2 * Freshness.PROMISED_NANOS;
+
+    /** After its searches have been too dear, all results count as touched for so long. */
+    private static final long RESPITE_NANOS = 4 * Freshness.PROMISED_NANOS;
 
     private static final int CAUSE_SAMPLES = 64;
 
@@ -43,6 +47,7 @@ final class Staleness {
     private @Nullable Leave leave;
     private long watchedNanos;
     private long newestSent;
+    private OptionalLong spentNanos = OptionalLong.empty();
 
     Staleness(Timeline timeline, int space, boolean showsIds) {
         this.timeline = timeline;
@@ -77,11 +82,9 @@ final class Staleness {
                 && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS);
         watchedNanos = isNeeded ? nowNanos : watchedNanos;
         if (touches != null && (!touches.spots.equals(spots) || nowNanos - watchedNanos > LINGER_NANOS)) {
-            touches = null;
-            leave = null;
-            told.clear();
+            stopWatching();
         }
-        if (touches == null && spots != null && isNeeded) {
+        if (touches == null && spots != null && isNeeded && !wasSpentWithin(RESPITE_NANOS, nowNanos)) {
             touches = new Touches(spots, reaches, timeline.newestReported(), nowNanos);
             shown.clear();
             shown.or(reaches.answered);
@@ -90,10 +93,21 @@ final class Staleness {
             return false;
         }
         touches.review(nowNanos);
+        if (touches.isSpent()) {
+            stopWatching();
+            spentNanos = OptionalLong.of(nowNanos);
+            return false;
+        }
         leave = nextLeave(touches.from, nowNanos);
         BitSet newly = marked(snapshot);
         newly.andNot(told);
         return !newly.isEmpty() && !areAllStale(snapshot, nowNanos);
+    }
+
+    private void stopWatching() {
+        touches = null;
+        leave = null;
+        told.clear();
     }
 
     /** A write counts sooner than it must if the subscriber's pong would otherwise get too old, since then all would be stale. */
@@ -126,7 +140,14 @@ final class Staleness {
     }
 
     boolean areAllStale(long snapshot, long nowNanos) {
-        return timeline.isStale(space, snapshot, leave(nowNanos), nowNanos);
+        // Its last pongs may have passed writes whose queries it can no longer name, and the subscriber trusts those
+        // for so long.
+        return wasSpentWithin(Freshness.PROMISED_NANOS, nowNanos)
+                || timeline.isStale(space, snapshot, leave(nowNanos), nowNanos);
+    }
+
+    private boolean wasSpentWithin(long nanos, long nowNanos) {
+        return spentNanos.isPresent() && nowNanos - spentNanos.getAsLong() < nanos;
     }
 
     boolean isWatching() {

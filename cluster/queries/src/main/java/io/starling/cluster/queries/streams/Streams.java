@@ -266,7 +266,7 @@ public final class Streams {
         for (CheckedOp op : operations) {
             if (op.kind() == WatchOp.OpCase.PING) {
                 stream.outlet.pings.add(op.number(), op.arrivedNanos());
-stream.outlet.unread.onRead(op.since());
+                stream.outlet.unread.onRead(op.since());
             }
             if (stream.closed || op.kind() == WatchOp.OpCase.PING) {
                 stream.inbox.hold(-op.heapBytes());

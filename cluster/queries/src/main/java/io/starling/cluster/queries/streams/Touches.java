@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which of a stream's queries the spots of late writes touch. It exists only while there are some. A query is searched for when it
  * is new or reaches farther, and all are held against each new batch of spots.
+ *
+ * <p>Wide queries among very many spots would fill the thread just when the cluster is in trouble. So its searches have a budget,
+ * and once that is {@linkplain #isSpent spent} it knows nothing any more.
  */
 final class Touches {
     /** So that to search again for those whose spots have ended takes a small part of the thread. */
@@ -25,6 +28,11 @@ final class Touches {
     private static final long MOST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private static final long PAUSE_NANOS_PER_QUERY = 50;
+
+    /** What its searches may take in a second, or at once. A step takes about 20 ns. */
+    private static final long STEPS = 1_000_000;
+
+    private static final long STEPS_PER_QUERY = 500;
 
     private static final class Entry {
         Extent extent;
@@ -62,6 +70,10 @@ final class Touches {
     private long restsUntilNanos;
     private long pausesUntilNanos;
     private long lapNanos;
+    private long reviewedNanos;
+
+    /** The count of steps at which it is spent. */
+    private long mostSteps;
 
     Touches(Spots spots, Reaches reaches, long from, long nowNanos) {
         this.spots = spots;
@@ -72,11 +84,24 @@ final class Touches {
         restsUntilNanos = nowNanos;
         pausesUntilNanos = nowNanos;
         lapNanos = nowNanos;
+        reviewedNanos = nowNanos;
+        mostSteps = stepsPerSecond(reaches.answered.length());
         reaches.answered.stream().forEach(this::onReach);
+    }
+
+    boolean isSpent() {
+        return touch.steps > mostSteps;
+    }
+
+    private static long stepsPerSecond(int queries) {
+        return STEPS + STEPS_PER_QUERY * queries;
     }
 
     /** The query has a result, and may reach farther than before. */
     void onReach(int number) {
+        if (isSpent()) {
+            return;
+        }
         float meters = reaches.meters(number);
         while (entries.size() <= number) {
             entries.add(null);
@@ -108,6 +133,12 @@ final class Touches {
     }
 
     void review(long nowNanos) {
+        if (isSpent()) {
+            return;
+        }
+        long rate = stepsPerSecond(entries.size());
+        mostSteps = Math.min(touch.steps + rate, mostSteps + (long) (rate * ((nowNanos - reviewedNanos) / 1e9)));
+        reviewedNanos = nowNanos;
         if (nowNanos - lapNanos >= Freshness.PROMISED_NANOS) {
             lapNanos = nowNanos;
             beginLap();
@@ -190,7 +221,10 @@ final class Touches {
     }
 
     private void search(int number, Entry entry, long afterBatch) {
-        spots.search(entry.extent, afterBatch, from, touch);
+        if (isSpent()) {
+            return;
+        }
+        spots.search(entry.extent, afterBatch, from, reviewedNanos, touch);
         Spot found = touch.oldest;
         if (found != null) {
             entry.oldest =

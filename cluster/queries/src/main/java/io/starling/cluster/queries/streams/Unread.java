@@ -35,7 +35,8 @@ final class Unread {
 
     /** Comes before each turn's frames. */
     boolean isLate(long nowNanos) {
-        boolean isNews = frames.isEmpty() || (frames.lastLong() < sent && nowNanos - sentNanos.lastLong() >= MARK_NANOS);
+        boolean isNews =
+                frames.isEmpty() || (frames.lastLong() < sent && nowNanos - sentNanos.lastLong() >= MARK_NANOS);
         if (read > 0 && sent > read && isNews) {
             frames.enqueue(sent);
             sentNanos.enqueue(nowNanos);
