@@ -159,7 +159,7 @@ final class Stepper {
     private void applySlice(ArrayDeque<ShardCopy> queue) {
         List<Job> jobs = new ArrayList<>();
         long bytes = 0;
-        while (!queue.isEmpty() && (bytes < 2 * env.cores() * sliceBytes || jobs.size() < env.cores())) {
+        while (!queue.isEmpty() && (bytes < 2L * env.cores() * sliceBytes || jobs.size() < env.cores())) {
             ShardCopy copy = queue.removeFirst();
             if (copies.get(copy.shard) == copy && !copy.stranded) {
                 bytes += plan(copy, jobs);
