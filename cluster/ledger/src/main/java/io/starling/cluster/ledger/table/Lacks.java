@@ -56,7 +56,8 @@ public final class Lacks {
                 || (table.fields.reported.has(found) && Version.of(row).isAfter(table.versions.ofFields(found)))
                 || table.fields.ofMarks(found).eraseBefore(Version.of(row))
                 || (table.labels(found).hasMarks()
-                        && Version.of(row).isAfter(table.versions.of(Versions.Part.MARKS, found)));
+                        && new LabelDraft(table.labels(found))
+                                .eraseBefore(Version.of(row), table.versions.of(Versions.Part.MARKS, found)));
     }
 
     /** The tags are never newer than the stored report. */

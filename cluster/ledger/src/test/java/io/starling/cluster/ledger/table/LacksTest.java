@@ -74,6 +74,12 @@ class LacksTest {
         aWriteIsMissingUntilItHasHadItsOutcome("id:'car' op:REMOVE seq:6");
     }
 
+    @Test
+    void orOnlyTheOlderOfTwoMarks() {
+        table.write(CLAIM, CAR + "seq:7 tags{values:'free'}", "id:'car' op:MARK mark{add:'van' key:'j'}");
+        aWriteIsMissingUntilItHasHadItsOutcome("id:'car' op:REMOVE seq:6");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {CAR + "seq:7 fields{values{key:'a' value:2}}", CAR + "seq:7 fields{}", "id:'car' op:REMOVE seq:7"
