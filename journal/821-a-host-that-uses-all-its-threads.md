@@ -30,7 +30,7 @@ A slowed host was 100% busy and over a second late, while it kept 2.1 of its fou
 - **Starts, moves and ends** are orders that the region's thread carries out before it settles (`RunningPart`). The host reads only `k` and the map's name.
 - **Late frames** are merged and written for several sessions at once (`LateFrames`).
 - **A pressed host's spares** join the shift of the others, where they fill the threads that would wait.
-- **Searches and starts get a third of the last snapshot's time.** They had 3 ms and 1,000 starts a turn, however long the turn.
+- **Searches and starts get a third of the last snapshot's time.** They had 3 ms and 1,000 starts a turn, however long the turn. At first they got that share in any case. But lateness brings rescues, so a late host never lacks starts, and they could double its turns. The share now comes only out of spare time (`SearchShare`). That loop was reasoned, after `mixed` 53525 had collapsed at the full load, and not isolated in a run.
 - **One region's turns and first results** go to the threads that have no region left (`Desks`). Grids and matching stay single, so nothing is done twice.
 
 513 gave up partly because code that seemed only to read wrote to shared caches. Here a desk reaches shared things only through `Errands`, which defers them. `RealHelpers` runs the tests against a full scan on real threads, and hashes all shared state before and after, so such a write fails without needing a race. Reading found two: a scratch array in `SlotLists`, and the head of a `Pile`.
@@ -49,7 +49,11 @@ The machine was oversubscribed twice over, and real clusters on it said nothing.
 
 Runs of one build differ by a fifth, so only the gain in `gates` is beyond doubt.
 
+On three real nodes that were short of CPU, with `mixed` 53525 at 0.2, the work outside shifts fell from about 42% of the host's thread to 15%. With this host and several actors for a gateway's queries, one run was fresh from its 13th second on. One run of the build before both stayed over 60% stale.
+
 ## What failed
+
+- **Dropping the buffers of results beyond 1 MB after each shift.** A late host made them anew in every round, which was a tenth of the nodes' garbage. They now go only once they are not needed.
 
 - **Letting late frames wait unmerged for 400 ms,** since merging so short a backlog saves few bytes. It was tried in the session's queue, and then with frames that could still be merged later (fd5d6a5d). Both made `SlowWayTest` move parts on a narrow link, also with 100 ms. `SlowWayBenchmark` recovered no sooner: 2,250 and 2,350 ms against 2,300. So frames are merged at once, as before.
 - **Sorting a burst of starts by place,** for the cache, was tried outside the repository. It took 20.0 µs against 21.6 on one thread, and 15.6 against 18.7 on four, in one run each. That is within the noise, and the oldest start would no longer go first.

@@ -18,16 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Divides a host's time. At each snapshot the regions with queries come first, and the spare ones follow once the
- * results have left. Searches get a few milliseconds then. The rest of them, and the loading of new regions, go on in
+ * results have left. Searches get their {@link SearchShare} then. The rest of them, and the loading of new regions, go on in
  * slices between snapshots. If even the upkeep is too much, the dearest parts are ended.
  */
 final class PartServer {
     private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
-
-    // A settle's searches get a third as long as the last snapshot took, so that long turns bring no fewer of them.
-    private static final int UPKEEP_PER_SEARCH = 3;
-    private static final long LEAST_SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(3);
-    private static final long MOST_SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(25);
 
     /** No start is cheaper, so enough parts wait in the regions. */
     private static final int NANOS_PER_START = 3000;
@@ -62,6 +57,7 @@ final class PartServer {
     private final Crew.Shift<HostedRegion> searching;
     private final Crew.Shift<HostedRegion> loading;
     private final LateFrames late;
+    private final SearchShare searches = new SearchShare();
     private final Strain strain;
     private final int threads;
     private final DoubleConsumer evictions;
@@ -125,6 +121,7 @@ final class PartServer {
         approached = next;
         approaching.run();
         strain.onWork(env.nanos() - beganNanos);
+        searches.onEarlyWork(env.nanos() - beganNanos);
         sendIfPressing(); // Or its gateways would start all parts anew.
         askForTurn();
         return true;
@@ -175,6 +172,7 @@ final class PartServer {
         long now = env.nanos();
         upkeepNanos += now - beganNanos;
         strain.onWork(upkeepNanos);
+        searches.onSnapshot(snapshot, upkeepNanos);
         strain.onSnapshot(snapshot, now);
         if (strain.review(now)) {
             shed();
@@ -191,7 +189,9 @@ final class PartServer {
             }
         }
         if (loading.size() > 0) {
+            long beganNanos = env.nanos();
             loading.run();
+            searches.onEarlyWork(env.nanos() - beganNanos);
             askForTurn();
         }
         sendIfPressing();
@@ -250,13 +250,8 @@ final class PartServer {
         late.catchUp();
     }
 
-    private long searchNanosPerTurn() {
-        return Math.max(
-                LEAST_SEARCH_NANOS_PER_TURN, Math.min(MOST_SEARCH_NANOS_PER_TURN, upkeepNanos / UPKEEP_PER_SEARCH));
-    }
-
     private void startParts() {
-        int most = (int) (searchNanosPerTurn() * threads / NANOS_PER_START);
+        int most = (int) (searches.nanos() * threads / NANOS_PER_START);
         for (GatewaySession session : sessions.all()) {
             session.startParts(snapshot, 1 + most / sessions.all().size(), regions);
         }
@@ -269,7 +264,7 @@ final class PartServer {
         }
         int searchers = Math.max(1, shift.count(HostedRegion::hasQueries));
         int working = Math.min(shift.threads(), searchers);
-        searchNanos = Math.max(LEAST_SEARCH_NANOS, searchNanosPerTurn() * working / searchers);
+        searchNanos = Math.max(LEAST_SEARCH_NANOS, searches.nanos() * working / searchers);
         shift.run();
         int unfinished = 0;
         for (HostedRegion region : regions.values()) {
