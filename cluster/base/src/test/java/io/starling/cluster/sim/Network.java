@@ -31,6 +31,7 @@ public final class Network {
 
     /** One direction between two nodes, or between a node and a client. */
     private final class Link {
+        long toQueriesNanos = -1;
         final ArrayDeque<Message> held = new ArrayDeque<>();
         /** By sending and receiving slot. */
         final Map<Integer, Connection> connections = new LinkedHashMap<>();
@@ -64,6 +65,7 @@ public final class Network {
         private long brokenUntilNanos;
         private boolean stuck;
         private int underWay;
+        private boolean toQueries;
         private long unreceivedBytes;
         private final Segments segments;
         /** What runs when the newest message has arrived, or null if it has. */
@@ -172,7 +174,13 @@ public final class Network {
 
         private void transmit(Message message, long extraNanos) {
             // Once the window is full, small messages share packets.
-            long packets = message.bytes / PACKET_BYTES + (underWay++ < WINDOW_PACKETS ? 1 : 0);
+            boolean alone = underWay++ < WINDOW_PACKETS;
+            if (toQueries) {
+                // A node's actors for queries share one socket, so what one turn has for them leaves in one write.
+                alone &= link.toQueriesNanos != world.nanos();
+                link.toQueriesNanos = world.nanos();
+            }
+            long packets = message.bytes / PACKET_BYTES + (alone ? 1 : 0);
             Runnable arrive = () -> {
                 underWay--;
                 unreceivedBytes -= message.bytes;
@@ -377,7 +385,9 @@ public final class Network {
         if (known == null || known.hasFailed()) {
             Link link = link(sender.self().node(), to.node());
             int slots = sender.self().slot() << 8 | to.slot();
-            known = new SimLink(sender, to, link.connections.computeIfAbsent(slots, unused -> new Connection(link)));
+            Connection connection = link.connections.computeIfAbsent(slots, unused -> new Connection(link));
+            connection.toQueries = Address.numberOfQueries(to.slot()) >= 0;
+            known = new SimLink(sender, to, connection);
             sender.links.put(to, known);
         }
         return known;

@@ -22,8 +22,8 @@ final class Reserve {
     /** So many hosts may work however few cores they have, so that the loss of one is shared out. */
     private static final int LEAST_HOSTS = 8;
 
-    /** So many threads work however small the load is, since it may come all at once. */
-    static final double LEAST_THREADS = 32;
+    /** So many work however small the load is, since it may come all at once. A large host's rounds cost no more than a small one's. */
+    private static final int READY_HOSTS = 32;
 
     /** With fewer objects, or what its queries weigh in objects, a thread spends more on its rounds than on their rows. */
     private static final double OBJECTS_PER_THREAD = 6000;
@@ -71,8 +71,10 @@ final class Reserve {
         double most = threadsOf(worker -> worker.hasCores);
         double cores = draft.workers.stream().mapToDouble(Worker::usedCores).sum();
         double needed = Math.min(most, Math.max(objects / OBJECTS_PER_THREAD, cores / CPU_PER_THREAD));
+        double ready = READY_HOSTS
+                * draft.workers.stream().filter(Worker::stays).mapToDouble(Worker::firstThreads).average().orElse(1);
         // After a restart, only the number of boxes tells what the load was.
-        double least = Math.min(most, Math.max(LEAST_THREADS, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES));
+        double least = Math.min(most, Math.max(ready, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES));
         double wanted = Math.min(most, Math.max(least, 2 * needed));
         double working = threadsOf(Worker::works);
         surplusSeconds = releases && known && working > 2 * wanted ? surplusSeconds + seconds : 0;

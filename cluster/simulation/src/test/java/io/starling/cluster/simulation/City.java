@@ -46,6 +46,7 @@ final class City {
     private final List<Place> riders = new ArrayList<>();
     private final WriteBuffer buffer = new WriteBuffer();
     private long ticks;
+    private int reporting;
 
     City(Cluster cluster, int standsFor, int density, Waits waits) {
         this.world = cluster.world;
@@ -62,7 +63,13 @@ final class City {
         for (int i = 0; i < density * CLIENTS; i++) {
             clients.add(cluster.connect(ClientOptions::servers));
         }
+        reporting = OBJECTS / standsFor;
         tick();
+    }
+
+    /** Has this share of the fleet report, and at least that of the plain full load. */
+    void growTo(double share) {
+        reporting = Math.max(reporting, (int) (Math.min(1, share) * homes.size()));
     }
 
     /** Starts this share of the queries. */
@@ -106,7 +113,7 @@ final class City {
     private void report(int client) {
         buffer.clear();
         int stride = TICKS_PER_REPORT * clients.size();
-        for (int i = (int) (ticks % TICKS_PER_REPORT) * clients.size() + client; i < homes.size(); i += stride) {
+        for (int i = (int) (ticks % TICKS_PER_REPORT) * clients.size() + client; i < reporting; i += stride) {
             Place place = near(homes.get(i), 20);
             buffer.update("vehicle-of-the-fleet-" + (1_000_000 + i), ticks, place.lon, place.lat)
                     .speed(8)

@@ -61,7 +61,7 @@ final class Drill {
      * Returns once the cluster carries the load, or has had its time to get there.
      *
      * @param density how many times the full load it carries
-     * @param warmUpSeconds the queries start over this time, and run for as long again
+     * @param warmUpSeconds the queries and a denser fleet start over this time, and run for as long again
      */
     Drill(long seed, Layout layout, int standsFor, int density, int warmUpSeconds) {
         world = new World(seed);
@@ -81,6 +81,7 @@ final class Drill {
         city = new City(cluster, standsFor, density, waits);
         for (int second = 0; second < 2 * warmUpSeconds; second++) {
             world.runFor(SECOND);
+            city.growTo((second + 1.0) / warmUpSeconds);
             city.addQueries(second < warmUpSeconds ? 1.0 / warmUpSeconds : 0);
         }
         settle();
