@@ -1,5 +1,7 @@
 # No reserve on shared cores
 
+[840](840-one-working-host-for-each-core.md) has replaced this rule.
+
 ## The problem
 
 [520](520-a-reserve-of-hosts.md) calls up all hosts in one early step. In the placement's model that looked harmless: 1,000 hosts had their boxes at 5 s and 7% of the fleet, and 2,358 regions were built, against 2,628 without a reserve.

@@ -72,7 +72,11 @@ final class Reserve {
         double cores = draft.workers.stream().mapToDouble(Worker::usedCores).sum();
         double needed = Math.min(most, Math.max(objects / OBJECTS_PER_THREAD, cores / CPU_PER_THREAD));
         double ready = READY_HOSTS
-                * draft.workers.stream().filter(Worker::stays).mapToDouble(Worker::firstThreads).average().orElse(1);
+                * draft.workers.stream()
+                        .filter(Worker::stays)
+                        .mapToDouble(Worker::firstThreads)
+                        .average()
+                        .orElse(1);
         // After a restart, only the number of boxes tells what the load was.
         double least = Math.min(most, Math.max(ready, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES));
         double wanted = Math.min(most, Math.max(least, 2 * needed));
