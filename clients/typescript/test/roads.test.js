@@ -10,7 +10,10 @@ test('a result names its map, and says if it is off the roads', async (t) => {
   const server = createServer((_, reply) => reply.writeHead(200, { 'Starling-Cluster': 'ours' }).end(answer));
   await once(server.listen(0, '127.0.0.1'), 'listening');
   const starling = new Starling([`http://127.0.0.1:${server.address().port}`]);
-  t.after(() => starling.close().then(() => server.close()));
+  t.after(async () => {
+    await starling.close();
+    server.close();
+  });
   const { map, offRoad } = await starling.query({ nearest: { lon: 1, lat: 2, k: 5, road: { map: 'm', max: 60 } } });
   assert.deepEqual([map, offRoad], ['dc2f', true]);
 });
