@@ -38,6 +38,7 @@ final class Placer {
     private final Timeline timeline;
     private final DoubleConsumer replans;
     private final Map<Upset, DoubleConsumer> upsets = new EnumMap<>(Upset.class);
+    private final Expeditions expeditions = new Expeditions();
     private final Parts.Router router = this::routeFor;
 
     Placer(Env env, Hosts hosts, Timeline timeline, Commons commons) {
@@ -110,15 +111,22 @@ final class Placer {
         firstResults.tidy();
         scouts.tidy();
         queue.tidy();
+        expeditions.tidy(env.nanos());
     }
 
     /** Places as many plans as the turn's budget allows. */
     void placeSome(Consumer<Plan> onPlaced) {
         queue.reviewHosts();
-        for (Plan plan = queue.next(); plan != null; plan = queue.next()) {
+        expeditions.review(env.nanos());
+        for (Plan plan = next(); plan != null; plan = next()) {
             place(plan, router);
             onPlaced.accept(plan);
         }
+    }
+
+    private @Nullable Plan next() {
+        Plan waited = queue.hasBudget() ? expeditions.next() : null;
+        return waited != null ? waited : queue.next();
     }
 
     /** Places a waiting plan at once, and in this region if it needs that box. */
@@ -137,6 +145,11 @@ final class Placer {
             clear(plan, Plan.State.WAITING);
             queue.onPlaced(plan);
             queue.awaitMap(plan);
+            return;
+        }
+        if (plan.search.isNearest() && !expeditions.admits(plan, boxes.size(), env.nanos())) {
+            clear(plan, Plan.State.WAITING);
+            queue.onPlaced(plan);
             return;
         }
         parts.fit(plan, boxes, routes);
