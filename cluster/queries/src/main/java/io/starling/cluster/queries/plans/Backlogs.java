@@ -142,8 +142,11 @@ final class Backlogs {
 
     /** Gives back the memory that a flood has taken. */
     void tidy() {
-        if (log.length > USUAL_LOG_BYTES && liveBytes < log.length / 8) {
+        int mostLength = Math.max(log.length, spare.length);
+        if (mostLength > USUAL_LOG_BYTES && liveBytes < mostLength / 8) {
+            spare = new byte[0];
             compact(0);
+            spare = new byte[0];
         }
     }
 
@@ -192,8 +195,10 @@ final class Backlogs {
         long leastBytes = Math.max(
                 neededBytes + Math.min(neededBytes, mostBytes() / 2 + neededBytes / 8),
                 Math.min(USUAL_LOG_BYTES, 2L * old.length));
-        log = spare.length >= leastBytes ? spare : new byte[Math.toIntExact(leastBytes)];
-        spare = old.length <= USUAL_LOG_BYTES ? old : new byte[0];
+        // A flood fills the log many times a second, so the two arrays take turns until it is over.
+        boolean fits = spare.length >= (leastBytes > USUAL_LOG_BYTES ? neededBytes + neededBytes / 4 : leastBytes);
+        log = fits ? spare : new byte[Math.toIntExact(leastBytes)];
+        spare = old;
         end = 0;
         for (int row = 0; row < rowsEnd; row += COLUMNS) {
             for (int at = unlinkAll(row); at != NONE; at = (int) INTS.get(old, at)) {
