@@ -41,6 +41,7 @@ public final class Commons {
         final Map<Count, AtomicLong> counts = new ConcurrentHashMap<>();
         final Map<Buffer, AtomicLongArray> buffers = new ConcurrentHashMap<>();
         final Map<String, AtomicLongArray> startsByHost = new ConcurrentHashMap<>();
+        final Map<Integer, AtomicLongArray> guessesBySize = new ConcurrentHashMap<>();
     }
 
     /** Which of the gateway's actors this is, from 0. */
@@ -81,6 +82,11 @@ public final class Commons {
     public Share share(Buffer use, long limitBytes) {
         return new Share(
                 accounts.buffers.computeIfAbsent(use, first -> new AtomicLongArray(actors)), actor, limitBytes);
+    }
+
+    /** A table of hints that any actor may overwrite, so that each learns from all. It is made at the first call. */
+    public AtomicLongArray guesses(int size) {
+        return accounts.guessesBySize.computeIfAbsent(size, AtomicLongArray::new);
     }
 
     /** Of the parts that a host has yet to start for the gateway. */

@@ -40,7 +40,7 @@ public final class Plans implements Hosts.Listener {
     private final Env env;
     private final Hosts hosts;
     private final Timeline timeline;
-    private final Reach reach = new Reach();
+    private final Reach reach;
     private final Placer placer;
     private final PartTable table;
     private final Publisher publisher;
@@ -57,6 +57,7 @@ public final class Plans implements Hosts.Listener {
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
+        reach = new Reach(commons);
         placer = new Placer(env, hosts, timeline, commons);
         table = placer.table;
         migration = new Migration(env, hosts, placer);

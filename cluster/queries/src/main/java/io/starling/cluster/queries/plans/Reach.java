@@ -2,9 +2,13 @@ package io.starling.cluster.queries.plans;
 
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
+import io.starling.cluster.queries.limits.Commons;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Certifies a nearest query's result, and chooses how far its plan and each part reach. A wrong choice costs a second
@@ -44,7 +48,11 @@ final class Reach {
     }
 
     /** Recent ideal reaches by cell and kind of search: half of the key's hash, then the metres for a {@link #scale} of 1. */
-    private long[] guesses = new long[0];
+    private final Supplier<AtomicLongArray> guesses;
+
+    Reach(Commons commons) {
+        guesses = Suppliers.memoize(() -> commons.guesses(GUESSES));
+    }
 
     /** How many members a merge needs to keep. */
     static int mostMembers(int k) {
@@ -264,9 +272,9 @@ final class Reach {
 
     /** From the finest of the first few sizes of cell that has a guess, or 0. */
     private double recall(Plan plan, int sizes) {
-        for (int i = 0; i < sizes && guesses.length > 0; i++) {
+        for (int i = 0; i < sizes; i++) {
             long hash = hash(plan, CELL_SHIFTS[i]);
-            long guess = guesses[(int) hash & (GUESSES - 1)];
+            long guess = guesses.get().getOpaque((int) hash & (GUESSES - 1));
             if (guess >>> 32 == hash >>> 32) {
                 return scale(plan) * Float.intBitsToFloat((int) guess);
             }
@@ -279,13 +287,11 @@ final class Reach {
             return;
         }
         plan.exploring = false;
-        if (guesses.length == 0) {
-            guesses = new long[GUESSES];
-        }
         for (int shift : CELL_SHIFTS) {
             long hash = hash(plan, shift);
-            guesses[(int) hash & (GUESSES - 1)] =
+            long guess =
                     hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) (plan.idealMeters / scale(plan))));
+            guesses.get().setOpaque((int) hash & (GUESSES - 1), guess);
         }
     }
 
