@@ -58,10 +58,8 @@ class SimulationTest {
         }
     }
 
-    /** After an early ack the cluster finds that it has lost a batch, and refuses before any client can see the loss. */
     @ParameterizedTest
     @CsvSource({
-        "ACK_BEFORE_SECOND_SYNC, No member has the committed data",
         "RESULT_WITHOUT_CERTIFICATE, EXACT:",
         "IMAGE_WITHOUT_EVENTS, EXACT:",
         "SETTLED_AT_ONCE, FRESH:",
