@@ -115,10 +115,14 @@ final class ActorLoop extends SingleThreadIoEventLoop {
 
     /** The actors for queries follow each other, and what they send costs no more packets and wake-ups than one's would. */
     private void takeTurns() {
+        boolean queriesAreSlow = false;
         endpoint.flush();
         for (int i = 0; i < actors.size(); i++) {
             ActorRunner actor = actors.get(i);
             if (actor.isApart()) {
+                continue;
+            } else if (actor.self.isQueries() && queriesAreSlow) {
+                actor.goApart(); // All get the same news, so its turn would be as long.
                 continue;
             } else if (actor.self.isQueries()) {
                 wakes.hold();
@@ -127,7 +131,12 @@ final class ActorLoop extends SingleThreadIoEventLoop {
             }
             long beforeNanos = actor.workload.workedNanos();
             actor.turnIfDue();
-            turnsNanos += actor.workload.workedNanos() - beforeNanos;
+            long turnNanos = actor.workload.workedNanos() - beforeNanos;
+            turnsNanos += turnNanos;
+            queriesAreSlow |= actor.self.isQueries()
+                    && turnNanos > Sharing.LONG_TURN_NANOS
+                    && sharing != null
+                    && actor.hadLongTurnSince(System.nanoTime() - turnNanos);
         }
         letGo();
     }

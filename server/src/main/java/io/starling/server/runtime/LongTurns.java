@@ -8,6 +8,14 @@ final class LongTurns {
     /** To count the collections after every turn would cost more than many turns do. */
     private static final long COUNT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** No more, since every very long turn meets a collection. */
+    private static final long EXCUSED_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+    /** One more such turn on the shared thread could have the node taken for dead, so a very long one goes on counting. */
+    private static final int TIMES_LASTING = 100;
+
+    private static final long MOST_LASTING_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final LongSupplier collections;
     private long counted;
     private long countedNanos;
@@ -26,12 +34,16 @@ final class LongTurns {
         }
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes at a time.
     void afterTurn(long beganNanos, long nowNanos) {
         if (nowNanos - beganNanos > Sharing.LONG_TURN_NANOS) {
             long before = counted;
             count(nowNanos);
-            if (counted == before) {
-                lastNanos = nowNanos;
+            long excessNanos =
+                    nowNanos - beganNanos - Sharing.LONG_TURN_NANOS - (counted == before ? 0 : EXCUSED_NANOS);
+            if (excessNanos > 0) {
+                long untilNanos = nowNanos + Math.min(MOST_LASTING_NANOS, TIMES_LASTING * excessNanos);
+                lastNanos = untilNanos - lastNanos > 0 ? untilNanos : lastNanos;
             }
         }
     }

@@ -22,6 +22,16 @@ class LongTurnsTest {
         assertThat(turns.anySince(MILLISECONDS.toNanos(200))).isTrue();
     }
 
+    @Test
+    void aVeryLongOneIsNotAndCountsForSeconds() {
+        turns.beforeTurn(0);
+        collections += 2;
+        turns.afterTurn(0, MILLISECONDS.toNanos(300));
+
+        assertThat(turns.anySince(MILLISECONDS.toNanos(10_000))).isTrue();
+        assertThat(turns.anySince(MILLISECONDS.toNanos(10_300))).isFalse();
+    }
+
     private void turnOf10Ms(long fromMillis, int collectionsInIt) {
         turns.beforeTurn(MILLISECONDS.toNanos(fromMillis));
         collections += collectionsInIt;

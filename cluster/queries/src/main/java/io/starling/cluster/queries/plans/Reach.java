@@ -2,13 +2,12 @@ package io.starling.cluster.queries.plans;
 
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
-import com.google.common.base.Supplier;
-import com.google.common.base.Suppliers;
 import io.starling.cluster.queries.limits.Commons;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Certifies a nearest query's result, and chooses how far its plan and each part reach. A wrong choice costs a second
@@ -48,10 +47,12 @@ final class Reach {
     }
 
     /** Recent ideal reaches by cell and kind of search: half of the key's hash, then the metres for a {@link #scale} of 1. */
-    private final Supplier<AtomicLongArray> guesses;
+    private @Nullable AtomicLongArray guesses;
+
+    private final Commons commons;
 
     Reach(Commons commons) {
-        guesses = Suppliers.memoize(() -> commons.guesses(GUESSES));
+        this.commons = commons;
     }
 
     /** How many members a merge needs to keep. */
@@ -274,12 +275,19 @@ final class Reach {
     private double recall(Plan plan, int sizes) {
         for (int i = 0; i < sizes; i++) {
             long hash = hash(plan, CELL_SHIFTS[i]);
-            long guess = guesses.get().getOpaque((int) hash & (GUESSES - 1));
+            long guess = guesses().getOpaque((int) hash & (GUESSES - 1));
             if (guess >>> 32 == hash >>> 32) {
                 return scale(plan) * Float.intBitsToFloat((int) guess);
             }
         }
         return 0;
+    }
+
+    private AtomicLongArray guesses() {
+        if (guesses == null) {
+            guesses = commons.guesses(GUESSES);
+        }
+        return guesses;
     }
 
     private void remember(Plan plan) {
@@ -291,7 +299,7 @@ final class Reach {
             long hash = hash(plan, shift);
             long guess =
                     hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) (plan.idealMeters / scale(plan))));
-            guesses.get().setOpaque((int) hash & (GUESSES - 1), guess);
+            guesses().setOpaque((int) hash & (GUESSES - 1), guess);
         }
     }
 

@@ -29,10 +29,13 @@ final class Touches {
 
     private static final long PAUSE_NANOS_PER_QUERY = 50;
 
-    /** What its searches may take in a second, or at once. A step takes about 20 ns. */
+    /** What its searches may take at once, while the node's sockets may be waiting. A step takes about 20 ns. */
     private static final long STEPS = 1_000_000;
 
-    private static final long STEPS_PER_QUERY = 500;
+    private static final long STEPS_PER_QUERY = 200;
+
+    /** It earns that much anew in this time. */
+    private static final double EARNING_NANOS = 4e8;
 
     private static final class Entry {
         Extent extent;
@@ -85,7 +88,7 @@ final class Touches {
         pausesUntilNanos = nowNanos;
         lapNanos = nowNanos;
         reviewedNanos = nowNanos;
-        mostSteps = stepsPerSecond(reaches.answered.length());
+        mostSteps = stepsAtOnce(reaches.answered.length());
         reaches.answered.stream().forEach(this::onReach);
     }
 
@@ -93,7 +96,7 @@ final class Touches {
         return touch.steps > mostSteps;
     }
 
-    private static long stepsPerSecond(int queries) {
+    private static long stepsAtOnce(int queries) {
         return STEPS + STEPS_PER_QUERY * queries;
     }
 
@@ -136,8 +139,9 @@ final class Touches {
         if (isSpent()) {
             return;
         }
-        long rate = stepsPerSecond(entries.size());
-        mostSteps = Math.min(touch.steps + rate, mostSteps + (long) (rate * ((nowNanos - reviewedNanos) / 1e9)));
+        long full = stepsAtOnce(entries.size());
+        mostSteps =
+                Math.min(touch.steps + full, mostSteps + (long) (full * ((nowNanos - reviewedNanos) / EARNING_NANOS)));
         reviewedNanos = nowNanos;
         if (nowNanos - lapNanos >= Freshness.PROMISED_NANOS) {
             lapNanos = nowNanos;
