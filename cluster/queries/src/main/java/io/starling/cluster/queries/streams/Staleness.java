@@ -79,7 +79,8 @@ final class Staleness {
         Spots spots = timeline.lists.spotsOf(space);
         boolean isNeeded = spots != null
                 && spots.hasAnyBefore(nowNanos - WATCHED_NANOS)
-                && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS);
+                && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS)
+                && (snapshot == 0 || timeline.ageNanos(snapshot, nowNanos) <= Freshness.STALE_NANOS);
         watchedNanos = isNeeded ? nowNanos : watchedNanos;
         if (touches != null && (!touches.spots.equals(spots) || nowNanos - watchedNanos > LINGER_NANOS)) {
             stopWatching();
