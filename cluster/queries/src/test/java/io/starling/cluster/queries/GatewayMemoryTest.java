@@ -10,6 +10,7 @@ import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayMemoryTest {
     private static final int MIDDLE = Town.STEPS * Town.STEP_E7 / 2;
@@ -26,6 +27,20 @@ final class GatewayMemoryTest {
         }
         assertThat(gone.get()).isNull();
         assertThat(rig.gateway.unready()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A nearest query is let in as if it had one part", withExceptions = AssertionError.class)
+    void aBurstOfQueriesThatGrowEndsNoStream() {
+        Rig rig = new Rig(1, 10, 4 << 20);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        // Each finds too few members in its own box, and then needs all four.
+        for (int i = 0; i < 500; i++) {
+            subscriber.watch("q" + i, nearest(Town.STEP_E7, 11), false, 0);
+        }
+        rig.world.runFor(millis(500));
+
+        assertThat(subscriber.ending).doesNotContain("standing queries have reached their limit");
     }
 
     @Test
