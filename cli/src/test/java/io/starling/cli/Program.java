@@ -76,12 +76,16 @@ final class Program {
         return Files.readString(folder.resolve("certs/" + role + ".token")).strip();
     }
 
-    /** Ends the commands, and the local cluster in the folder {@code cluster}. */
+    /** Ends the commands, and the local clusters that they started. */
     void stop() throws Exception {
         for (Process process : started) {
             process.destroyForcibly().waitFor();
         }
-        LocalCluster.down(folder.resolve("cluster"));
+        try (var children = Files.newDirectoryStream(folder, Files::isDirectory)) {
+            for (Path child : children) {
+                LocalCluster.down(child);
+            }
+        }
     }
 
     private Path outputOf(int number) {
