@@ -15,7 +15,6 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -439,16 +438,23 @@ class FailedWritesTest {
     @ParameterizedTest
     @ValueSource(ints = {600, 3000, 9000})
     void aNodeThatReturnsWithRefusalsWhoseRetriesHaveAppliedSoonFindsThem(int awayMs) {
-        assertThat(returnWithRefusals(awayMs, 140)).containsOnly(false);
+        Senders senders = returnWithRefusals(awayMs);
+        senders.run(140);
+        assertThat(senders.run(5000)).containsOnly(false);
     }
 
-    @Test
-    void andMakesNothingStale() {
-        IntStream.of(600, 3000, 9000)
-                .forEach(awayMs -> assertThat(returnWithRefusals(awayMs, 0)).containsOnly(false));
+    /** A word that comes before the finds must make results stale, and the first may be due at any moment of its period. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 3000, 9000})
+    void andMakesNothingStaleIfItsFirstWordTakesAWholePeriod(int awayMs) {
+        Senders senders = returnWithRefusals(awayMs);
+        senders.losesWords = true;
+        assertThat(senders.run(40)).containsOnly(false);
+        senders.losesWords = false;
+        assertThat(senders.run(5000)).containsOnly(false);
     }
 
-    private List<Boolean> returnWithRefusals(int awayMs, int unwatchedMs) {
+    private Senders returnWithRefusals(int awayMs) {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));
         Runnable drive = () -> {
@@ -457,8 +463,7 @@ class FailedWritesTest {
         };
         assertThat(senders.run(awayMs, drive)).containsOnly(false);
         senders.world.network().heal();
-        senders.run(unwatchedMs);
-        return senders.run(5000);
+        return senders;
     }
 
     private static void cutFromAllButTheLeader(Senders senders) {

@@ -14,6 +14,7 @@ import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.timeline.Timeline;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.View;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ final class Senders {
     final String bystander;
     boolean stale;
     long sieveBytes;
+
+    /** While it is set, the victim's words are lost. */
+    boolean losesWords;
 
     // Those that the victim's writes have sent.
     int sieveMessages;
@@ -70,7 +74,9 @@ final class Senders {
                 sieveMessages += message.hasSieve() ? 1 : 0;
                 listMessages += message.hasLate() || message.getLedger().hasFollowOrders() ? 1 : 0;
             }
-            return message;
+            boolean isWord = from.node().equals(victim)
+                    && (message.hasWords() || message.getCuts().hasBeat());
+            return losesWords && isWord ? Envelope.getDefaultInstance() : message;
         });
         world.runFor(millis(200));
     }
