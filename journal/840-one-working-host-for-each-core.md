@@ -34,6 +34,8 @@ Each row is one run, on a machine that was busy with other work.
 
 The drill ran with `--stands-for 200 --seconds 3 --warm-up 3`. The study's had other settings, and was not repeated.
 
+In `drill 1000 zone:leader`, the loss of a zone cost 0.01 city-seconds. Its return cost about 1.5, and all was well after 7 s. Real machines had stayed stale for 16 s or more, and were not run again.
+
 ## What it costs
 
 Several nodes on one machine no longer add threads beyond half of its cores. 1,000 nodes on 200 machines have a reserve again, so the load that calls it up meets cold code, as among 200.

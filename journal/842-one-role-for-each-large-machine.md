@@ -39,4 +39,15 @@ The messages miss. 109,000 are frames, since each gateway now has five actors fo
 | Only 8 of the 18 hosts had the first map, since 32 *threads* were kept ready. They filled before the rest were called up. | 32 *hosts* are. The p99 of the first second fell from 240 to 123 ms. |
 | The gateways' network threads were full, and results stale. | The drill charged a packet for each frame, where the real transport makes one write for each node. That was the model's fault, but the first row above rests on its correction. |
 
-Not run: 15 machines at three times the load, where roles are now narrower than before, a lost machine at ten times, and any real machines.
+## Among 15
+
+`drill 15 --cores 8 --density 3 --stands-for 300`, one seed each, on the same build.
+
+| Gateways and ledger nodes | p50 and p99, ms | Cores | Messages a second |
+|---|---|---|---|
+| 15 and 15, as before | 58, 99 | 27.7 | 76,000 |
+| 8 and 6 | 49, 88 | 25.3 | 57,000 |
+
+With eight and six, a lost gateway or ledger node left next to nothing stale, but the ledger node's return cost a second. The faults were not run to their end in the wide layout, so that has no comparison.
+
+Not run: a lost machine at ten times the load, and any real machines.
