@@ -115,7 +115,7 @@ final class Staleness {
     private Leave nextLeave(long from, long nowNanos) {
         Leave least =
                 timeline.leave(space, leave(nowNanos).dueNanos(), nowNanos).startingAt(from);
-        long pingNanos = pings.firstSince(nowNanos - Freshness.AWAITED_NANOS).orElse(least.dueNanos());
+        long pingNanos = pings.firstSince(nowNanos - Freshness.GRACE_NANOS).orElse(least.dueNanos());
         if (pingNanos - least.dueNanos() <= 0
                 || nowNanos - pingNanos < WATCHED_NANOS
                 || !timeline.listsWritesBefore(space, pingNanos)) {
