@@ -15,7 +15,7 @@ By calculation, tighter sums in the cut alone would have reached 180 ms. A longe
 **Checks.** On real processes all calls succeeded at 160 and 260 ms, and a cut-off leader was unready after 0.53 s. In the simulation, four layouts served everything at 60 to 260 ms.
 At 350 ms three did. In the fourth, one node was that far from two near ones, and refused as a slow gateway should.
 
-**Cost.** Results at such distances are stale, and are marked so. An outage must last three round trips longer before it prolongs claims, and a gateway that reaches most nodes but no leader waits five round trips longer before it refuses.
+**Cost.** Results at such distances are stale, and are marked so. An outage must last three round trips longer before it prolongs claims, and a gateway that reaches most nodes but no leader waits seven round trips longer before it refuses. That was five, until a cut came 6.8 trips after its beat, soon after two of five voters had been removed.
 
 **From 50 nodes on** the old limit stayed at first, since a gateway pings 25 members at most. To ping a true majority would cost 50,000 messages a second among 1,000, and a busy leader would set that off too.
 A sample is no proof. So a far gateway also pings the leader's manager every 50 ms, which takes the age of its own majority off the ping's time. That proof is two round trips and half a poll's period old, and waits for no commit.

@@ -26,8 +26,11 @@ public final class Lease {
     /** After so long without a look the node itself has been paused, and the cuts may be waiting to be read. */
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A cut's proof takes a poll, a beat that misses one commit and waits for the next, and must last for a third. */
-    private static final int TRIPS_PER_PROOF = 5;
+    /**
+     * A cut's proof takes a poll, a beat that misses one commit and waits for the next, and must last for a third. The last
+     * two are for a commit that is held up, as while lost voters are removed.
+     */
+    private static final int TRIPS_PER_PROOF = 7;
 
     private final LongSupplier clock;
     private volatile State state;
