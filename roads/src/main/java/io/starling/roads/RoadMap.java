@@ -12,6 +12,7 @@ public final class RoadMap {
     final IntBuffer words;
 
     private final ByteBuffer file;
+    private final long hash;
     private final Profile profile;
     private final int quickestPace;
 
@@ -20,6 +21,7 @@ public final class RoadMap {
         this.file = file;
         this.layout = layout;
         words = file.asIntBuffer();
+        hash = file.getLong(Layout.HASH * Integer.BYTES);
         profile = Profile.values()[words.get(Layout.PROFILE)];
         int least = profile.legPace;
         for (int arc = 0; arc < 2 * layout.edges(); arc++) {
@@ -45,9 +47,9 @@ public final class RoadMap {
         return HexFormat.of().toHexDigits(hash);
     }
 
-    /** It stands for the whole content. */
+    /** It stands for the whole content as that was opened, and so names the map even once its file is damaged. */
     public long hash() {
-        return file.getLong(Layout.HASH * Integer.BYTES);
+        return hash;
     }
 
     public Profile profile() {

@@ -80,7 +80,7 @@ final class MapFolder {
             } else if (now - upkeep.checkedNanos
                     > CHECK_NANOS + CHECK_NANOS_PER_BYTE * map.file().limit()) {
                 upkeep.checkedNanos = now;
-                work(() -> open(fileOf(map)), sound -> {}, failure -> {
+                work(() -> openKept(fileOf(map)), sound -> {}, failure -> {
                     warn(failure);
                     remove(map);
                 });
@@ -194,7 +194,7 @@ final class MapFolder {
         for (String name : disk.get().list()) {
             try {
                 if (name.endsWith(ENDING)) {
-                    found.add(open(name));
+                    found.add(openKept(name));
                     continue;
                 }
             } catch (BadInput | UncheckedIOException failure) {
@@ -203,6 +203,14 @@ final class MapFolder {
             erase(name);
         }
         return found;
+    }
+
+    private RoadMap openKept(String name) {
+        RoadMap map = open(name);
+        if (!fileOf(map).equals(name)) {
+            throw BadInput.of("%s holds another map", name);
+        }
+        return map;
     }
 
     private RoadMap open(String name) {
