@@ -29,7 +29,6 @@ A slowed host was 100% busy and over a second late, while it kept 2.1 of its fou
 - **Results** are packed for their session on the thread that finds them (`Results`). The host copies blocks.
 - **Starts, moves and ends** are orders that the region's thread carries out before it settles (`RunningPart`). The host reads only `k` and the map's name.
 - **Late frames** are merged and written for several sessions at once (`LateFrames`).
-- **A pressed host's spares** join the shift of the others, where they fill the threads that would wait.
 - **Searches and starts get a third of the last snapshot's time.** They had 3 ms and 1,000 starts a turn, however long the turn. At first they got that share in any case. But lateness brings rescues, so a late host never lacks starts, and they could double its turns. The share now comes only out of spare time (`SearchShare`). That loop was reasoned, after `mixed` 53525 had collapsed at the full load, and not isolated in a run.
 - **One region's turns and first results** go to the threads that have no region left (`Desks`). Grids and matching stay single, so nothing is done twice.
 
@@ -53,6 +52,7 @@ On three real nodes that were short of CPU, with `mixed` 53525 at 0.2, the work 
 
 ## What failed
 
+- **More starts in a turn for more threads, and a pressed host's spares in the shift of the others.** Both lengthen a late host's turn, in which it is silent. Starts cannot be put off, and all may fall on one region's thread. Both were removed after gateways had left live hosts 21 to 142 times in runs of `mixed` 53525 at the full load. That they caused it was reasoned, and not isolated in a run.
 - **Dropping the buffers of results beyond 1 MB after each shift.** A late host made them anew in every round, which was a tenth of the nodes' garbage. They now go only once they are not needed.
 
 - **Letting late frames wait unmerged for 400 ms,** since merging so short a backlog saves few bytes. It was tried in the session's queue, and then with frames that could still be merged later (fd5d6a5d). Both made `SlowWayTest` move parts on a narrow link, also with 100 ms. `SlowWayBenchmark` recovered no sooner: 2,250 and 2,350 ms against 2,300. So frames are merged at once, as before.

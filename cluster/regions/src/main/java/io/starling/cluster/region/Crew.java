@@ -62,7 +62,7 @@ final class Crew {
     }
 
     /** Whether time is short, so that a short turn counts for more than the cores that it takes. */
-    boolean isPressed() {
+    private boolean isPressed() {
         return env.busy() > PRESSED;
     }
 

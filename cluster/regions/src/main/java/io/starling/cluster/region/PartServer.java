@@ -141,11 +141,10 @@ final class PartServer {
         }
         startParts();
         boolean readied = false;
-        boolean together = threads > 1 && crew.isPressed(); // The spares then fill the threads that would only wait.
         for (HostedRegion region : regions.values()) {
             readied |= region.becomeReadyAt(next);
             if (region.isReady()) {
-                (together || region.hasQueries() ? answering : standingBy).add(region);
+                (region.hasQueries() ? answering : standingBy).add(region);
             }
         }
         long searchedNanos = settle(answering);
@@ -250,8 +249,9 @@ final class PartServer {
         late.catchUp();
     }
 
+    /** All may be in one region, whose thread cannot put them off or share them. So more threads allow no more. */
     private void startParts() {
-        int most = (int) (searches.nanos() * threads / NANOS_PER_START);
+        int most = (int) (searches.nanos() / NANOS_PER_START);
         for (GatewaySession session : sessions.all()) {
             session.startParts(snapshot, 1 + most / sessions.all().size(), regions);
         }
