@@ -1,6 +1,5 @@
 package io.starling.model;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
@@ -9,6 +8,7 @@ import io.starling.api.v1.Fence;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import java.util.List;
 
 /**
  * How ids and names say which space they are of, inside the cluster. They begin with the space's number, behind a mark that
@@ -33,6 +33,7 @@ public final class SpacePrefix {
 
     /** Names may have no control characters. So a space's names sort together, and before those of {@code default}. */
     private static final char NAME_MARK = 1;
+
     private static final String NAMED_MARK = "\u0002";
 
     private static final int NAME_CHARS = 7;

@@ -48,7 +48,7 @@ public final class Writes {
     private long waitingNanos;
     private long holdingNanos;
     private long sender;
- private String senderName = "";
+    private String senderName = "";
 
     /** Only a packed request has one. Its run lies in the range that follows. */
     private @Nullable Legend legend;
@@ -147,7 +147,7 @@ public final class Writes {
     public Writes copy() {
         var copy = new Writes(Arrays.copyOf(bytes, length), length);
         copy.restricted = restricted;
- copy.senderName = senderName;
+        copy.senderName = senderName;
         return copy;
     }
 

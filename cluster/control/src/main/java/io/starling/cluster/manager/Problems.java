@@ -1,10 +1,9 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.env.Level;
-import io.starling.model.SpacePrefix;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Census;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Membership;
@@ -14,6 +13,7 @@ import io.starling.cluster.sources.SourceProblems;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -66,9 +66,12 @@ final class Problems {
                 .forEach(node -> found.add("Live writes that were sent to " + node
                         + " have not applied there or elsewhere, so results are stale."));
         // A gateway of the level before would show such a line to any space.
- news.getLateSendersList().stream().filter(sender -> configuration.level() >= Level.SEVEN).forEach(sender -> found.add(SpacePrefix.line(
+        news.getLateSendersList().stream()
+                .filter(sender -> configuration.level() >= Level.SEVEN)
+                .forEach(sender -> found.add(SpacePrefix.line(
                         sender.getSpace(),
-                        "Live writes from the client " + sender.getName() + " wait or have failed, so the results that they could change are stale.")));
+                        "Live writes from the client " + sender.getName()
+                                + " wait or have failed, so the results that they could change are stale.")));
         news.getTrailingList()
                 .forEach(node -> found.add("Gateway " + node + " is far behind the others, so it refuses callers."));
         found.addAll(SourceProblems.of(news));

@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import io.starling.cluster.tickets.Speakers;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.consensus.Lead;
@@ -8,6 +7,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sources.Watermarks;
 import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.tickets.Speakers;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Elected;
@@ -16,9 +16,7 @@ import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.StateEntry;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** The cutter's side of its talk with the manager, which runs on a thread of its own so that it never holds up a cut. */
 final class ManagerLink {
@@ -124,7 +122,8 @@ final class ManagerLink {
                 .addAllDowntimes(state.downtimes())
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
-                .addAllRefusing(speakers.late()).addAllLateSenders(speakers.lateSenders())
+                .addAllRefusing(speakers.late())
+                .addAllLateSenders(speakers.lateSenders())
                 .addAllTrailing(logs.trailing())
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())

@@ -1,6 +1,5 @@
 package io.starling.cluster.scopes;
 
-import java.util.List;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.ForwarderStatus;
@@ -12,6 +11,7 @@ import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.Accounts;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
+import java.util.List;
 import java.util.Optional;
 
 /** Cuts the leader's status down to what one caller may see, and turns the prefixes of its names into spaces. */

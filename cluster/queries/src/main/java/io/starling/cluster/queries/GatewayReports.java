@@ -1,19 +1,19 @@
 package io.starling.cluster.queries;
 
-import io.starling.cluster.timeline.Causes;
 import com.google.common.collect.Maps;
-import java.util.Objects;
-import java.util.Map;
 import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.plans.Plans;
+import io.starling.cluster.timeline.Causes;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
@@ -31,7 +31,7 @@ final class GatewayReports {
         private final DoubleConsumer querySeconds;
         private final DoubleConsumer staleQuerySeconds;
         private final Map<String, DoubleConsumer> secondsByCause;
- private final @Nullable GatewayMeters meters;
+        private final @Nullable GatewayMeters meters;
 
         private Reporter(Env env, int actor) {
             this.env = env;
@@ -40,8 +40,13 @@ final class GatewayReports {
                     env.meters().counter("query_seconds_total", "The time that standing queries have stood, summed.");
             staleQuerySeconds =
                     env.meters().counter("stale_query_seconds_total", "The part of that time that they were stale.");
-            secondsByCause = Maps.toMap(Causes.ALL, cause -> env.meters()
-                    .counter("stale_cause_seconds_total", "The time that standing queries were stale, by cause.", Map.of("cause", cause)));
+            secondsByCause = Maps.toMap(
+                    Causes.ALL,
+                    cause -> env.meters()
+                            .counter(
+                                    "stale_cause_seconds_total",
+                                    "The time that standing queries were stale, by cause.",
+                                    Map.of("cause", cause)));
             meters = actor == 0 ? new GatewayMeters(env.meters()) : null;
         }
 

@@ -31,7 +31,9 @@ public final class WatermarkTimes {
         if (notice.getSources().getWatermarksCount() == 0) {
             return cut;
         }
-        Cut.Builder timed = cut.toBuilder().setWatermarkFrom(notice.getPrevious()).putAllSourcesBehind(notice.getSources().getBehindMap());
+        Cut.Builder timed = cut.toBuilder()
+                .setWatermarkFrom(notice.getPrevious())
+                .putAllSourcesBehind(notice.getSources().getBehindMap());
         notice.getSources()
                 .getWatermarksMap()
                 .forEach((space, watermark) -> timed.putWatermarkNanos(space, nanosOf(watermark, notice, nowNanos)));

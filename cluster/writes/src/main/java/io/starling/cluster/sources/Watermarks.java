@@ -1,12 +1,12 @@
 package io.starling.cluster.sources;
 
-import io.starling.cluster.env.Freshness;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.Watermark;
 import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
@@ -41,7 +41,7 @@ public final class Watermarks {
     private final Map<String, Gateway> gateways = new HashMap<>();
 
     private final Map<Integer, String> behind = new TreeMap<>();
- private long termStart;
+    private long termStart;
     private long previousTermStart;
 
     private static final class Gateway {
@@ -91,7 +91,7 @@ public final class Watermarks {
             gateway.notice = notice.build();
         }
         Map<Integer, Long> oldest = new TreeMap<>();
- behind.clear();
+        behind.clear();
         for (SourceRecord record : registrar.registry().all()) {
             if (record.getPhase() == Phase.REGISTERED) {
                 int space = SpacePrefix.spaceOf(record.getName());
@@ -148,7 +148,9 @@ public final class Watermarks {
                 notice.getSourcesBuilder().putWatermarks(SpacePrefix.DEFAULT, oldest.getWatermark());
             }
         }
-        spacesWithSenderBehind().forEach(space -> notice.getSourcesBuilder().putWatermarks(space, 0).removeBehind(space));
+        spacesWithSenderBehind()
+                .forEach(space ->
+                        notice.getSourcesBuilder().putWatermarks(space, 0).removeBehind(space));
     }
 
     public void describe(CutNews.Builder news) {

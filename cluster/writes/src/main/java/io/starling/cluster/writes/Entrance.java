@@ -186,7 +186,8 @@ final class Entrance implements Piece.Listener {
                 packers.recycle(rows, rows.writes());
             } else {
                 var piece = new Piece(request, rows, this);
-                piece.ticket = request.isLive() ? book.open(request.account.name(), triedNanos, writes.senderName()) : null;
+                piece.ticket =
+                        request.isLive() ? book.open(request.account.name(), triedNanos, writes.senderName()) : null;
                 pieces.add(piece);
             }
         }

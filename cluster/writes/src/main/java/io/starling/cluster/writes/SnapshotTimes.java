@@ -1,9 +1,9 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.follows.Follows;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.starling.cluster.follows.Follows;
 import io.starling.cluster.wire.ClearNotice;
 import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
@@ -74,7 +74,9 @@ final class SnapshotTimes implements Follows.Cuts {
                 .setMadeNanos(madeNanos)
                 .setNanos(madeNanos - clear.getAgeNanos())
                 .setOverdue(clear.getOverdue())
-.setTime(clear.getTime()).putAllUnlisted(clear.getUnlistedMap()).setAllListed(clear.getAllListed());
+                .setTime(clear.getTime())
+                .putAllUnlisted(clear.getUnlistedMap())
+                .setAllListed(clear.getAllListed());
         clear.getAgesOfSpacesMap().forEach((space, ageNanos) -> times.putNanosOfSpaces(space, madeNanos - ageNanos));
         return times.build();
     }

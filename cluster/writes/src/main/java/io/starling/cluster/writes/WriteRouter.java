@@ -1,6 +1,5 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.tickets.LateWrites;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
@@ -21,6 +20,7 @@ import io.starling.cluster.port.Writes;
 import io.starling.cluster.reads.LedgerReads;
 import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.spaces.SpaceDesk;
+import io.starling.cluster.tickets.LateWrites;
 import io.starling.cluster.tickets.Sieve;
 import io.starling.cluster.tickets.Speakers;
 import io.starling.cluster.tickets.Voice;
@@ -48,7 +48,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Packers packers;
     private final Entrance entrance;
     private final Sieve sieve;
- private final LateWrites late;
+    private final LateWrites late;
     private final Voice voice;
     private final FailedWrites failures;
     private final Runnable wake;
@@ -87,7 +87,7 @@ public final class WriteRouter implements Actor, WritePort {
         sources = new SourceDesk(env, lease, this::wantCut, spaces.accounts::isDeleted);
         failures = new FailedWrites(env, voice, spaces.accounts, packers);
         late = new LateWrites(env, voice, spaces.accounts, sieve, times);
- var limits = new SpaceLimits(env, spaces.accounts, voice.book);
+        var limits = new SpaceLimits(env, spaces.accounts, voice.book);
         entrance = new Entrance(env, limits, lease, packers, requests, voice.book, failures, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
@@ -176,7 +176,7 @@ public final class WriteRouter implements Actor, WritePort {
             case CUTS -> onNotice(from, message.getCuts());
             case REPORT -> onReport(message.getReport());
             case SIEVE -> onSieve(from, message.getSieve());
- case LATE -> late.onAsked(from);
+            case LATE -> late.onAsked(from);
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}
@@ -221,7 +221,7 @@ public final class WriteRouter implements Actor, WritePort {
             spaces.wantList();
         }
         late.tick();
- sieve.tick();
+        sieve.tick();
         boolean pressing = Speakers.isPressing(voice.word(env.nanos()));
         if (pressing != wasPressing) {
             beats.wantBarrier();
@@ -245,7 +245,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onView(view);
         spaces.onView(view);
         reads.onView(view);
- late.onView(view);
+        late.onView(view);
         boolean moved = shardMap.onShards(view.getShardsList());
         links.onView(view, shardMap);
         if (moved) {
@@ -278,7 +278,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onCut(cut);
         entrance.onCut(cut);
         reads.onCut(cut);
- late.onCut(cut);
+        late.onCut(cut);
         spaces.onCut(from.node(), cut);
         beats.onNotice(from, notice);
         if (log.awaitsCut()) {
@@ -302,8 +302,8 @@ public final class WriteRouter implements Actor, WritePort {
             credit.onLedgerDistance(links.distanceNanos());
             sendHeld();
         } else if (message.hasFollowReport()) {
- late.onReport(from.node(), message.getFollowReport());
- } else if (message.hasSpaces()) {
+            late.onReport(from.node(), message.getFollowReport());
+        } else if (message.hasSpaces()) {
             spaces.onMessage(from, message.getSpaces());
             if (message.getSpaces().hasTurn()) {
                 sendHeld();
