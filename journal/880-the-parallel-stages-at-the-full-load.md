@@ -1,7 +1,7 @@
 # The parallel stages at the full load
 
 The gateway, the hosts and the ledger now use several threads, and late writes make only nearby results stale. These runs show what that gained and cost.
-**`rush` takes more cores than on 0.7.0, and once broke down. The hardest mix now gets writes refused.** 1,000 nodes on one machine serve. No checked answer was wrong, and every run is here.
+**`rush` takes more cores than on 0.7.0, and once broke down. The hardest mix now gets writes refused, and three fresh mixes were mostly stale.** 1,000 nodes on one machine serve. No checked answer was wrong, and every run is here.
 
 ## Method
 
@@ -51,12 +51,12 @@ Seals and failovers are lines in the nodes' logs, and each of a gateway's actors
 | D | The same, with each actor on its own thread | 1.49 | 120,000 | 23.2 | 33 | 3 | 6 | 0.69, 1.19 |
 | E | 98ea3c5e: shorter turns of late hosts | 1.35 | 86,000 | 21.6 | 33 | 0 | 52 | 1.37, 2.68 |
 
-An empty cell was not read, and a 0 means that the line was not among the logs' seven most frequent.
+An empty cell was not read, and a 0 means that the line was not among the logs' seven most frequent, so there were at most five.
 
 **The first guess was wrong.** The old generations held 33 to 44 GB, so the collector was blamed. But its longest pause was 154 ms, and only 12.6 GB were alive.
 
 **One cause was the shared thread,** which also has the sockets. Under overload, hosts ran there for 38% of its samples, and so gateways missed cuts and were sealed.
-A long turn should have kept such an actor apart, but any turn with a collection in it was excused. Commit 7f5f18d1 ended that, and the seals with it.
+A long turn should have kept such an actor apart, but any turn with a collection in it was excused. Commit 7f5f18d1 ended that, and all but a few seals with it.
 
 **The rest is open.** Refusals begin near the warm-up's tenth second, with 47,000 queries, as the machine fills. Now that no write is unknown, they look like the client's rule for a lasting backlog, but their reasons were not read.
 Where it was read in such a run, the client's write thread took about half a core, and under 0.35 in the two that refused nothing. Nor is it known why 447d87d0 delivered so few results while its query threads idled.
@@ -69,6 +69,12 @@ One run each, of 98ea3c5e or of f91c46a4, which only formats it. Every write was
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | E | `shortage` | 28 | **1,087** | **117** | **857** | **1,254** | **6.6%** | 16.6 | 2.9 | 14.7 | 0.03, 0.05 |
 | E | `gates` | 27 | 73 | 50 | **70** | 72 | 0 | 16.4 | 3.1 | 10.3 | 0.01, 0.04 |
+| G | `mixed` 63772 | 492 | **2,457** | **145** | **1,804** | **1,932** | **65%** | 20.8 | 2.6 | 14.5 | 0.76, 1.63 |
+| G | `mixed` 63773, 1.38 million writes/s applied | 5,887 | **never** | **never** | **700** | **never** | **99.6%** | 20.1 | 2.7 | 25.0 | 0.47, 0.87 |
+| G | `mixed` 63774, 1.99 million applied | 1,375 | **14,745** | **467** | **3,686** | **4,915** | **93%** | 20.7 | 2.3 | 24.2 | 0.02, 0.16 |
+
+The seeds count from 0xf91c. Whether their loads were fair was not read, and 0.7.0 was not run on them. But of 19 earlier seeds on 0.6.0 and 0.7.0, only one broke down, so this is probably a regression.
+No thread of the nodes averaged over 0.57 of a core, and their helpers took 4.6 to 7.2 cores. The client's busiest watch thread took 0.74 to 0.78, as it took 0.85 in the `rush` that broke down, so look there too.
 
 In `shortage`, gateways logged 33 times that a host did not answer. No thread took over 0.75 of a core.
 
