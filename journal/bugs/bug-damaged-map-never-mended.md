@@ -9,6 +9,6 @@ Zeros in the next 4 KB were mended in time. A file that was cut to nothing stopp
 The simulation could not show this, since its disk gives a copy of a file.
 
 **Fix.** A map keeps the hash that it was opened with. The check also refuses a sound file that holds another map than its name says.
-A query that reads a damaged file before that check can still be wrong, or stop the node.
+A query that read a damaged file before that check could still be wrong, until [the next fix](bug-damaged-map-under-a-query.md).
 
 **Test.** `MapFolderTest`.

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.HexFormat;
 
-/** A map's file, read in place. It never changes, so any thread may use it. */
+/** The bytes of a map's file, read in place. They must never change, so any thread may use it. */
 public final class RoadMap {
     final Layout layout;
     final IntBuffer words;
@@ -47,7 +47,7 @@ public final class RoadMap {
         return HexFormat.of().toHexDigits(hash);
     }
 
-    /** It stands for the whole content as that was opened, and so names the map even once its file is damaged. */
+    /** It stands for the whole content. */
     public long hash() {
         return hash;
     }

@@ -100,16 +100,6 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer map(String name) {
-        Path path = folder.resolve(name);
-        return get("map", path, () -> {
-            try (FileChannel channel = FileChannel.open(path, READ)) {
-                return channel.map(FileChannel.MapMode.READ_ONLY, 0, Math.min(Integer.MAX_VALUE, channel.size()));
-            }
-        });
-    }
-
-    @Override
     public File openUncached(String name) {
         File cached = open(name);
         Optional<OpenFile> direct = openDirect(folder.resolve(name), WRITE);

@@ -27,8 +27,8 @@ public interface Disk {
         return list().contains(name) ? open(name) : new ReadOnlyFile();
     }
 
-    /** A whole file of under 2 GiB, which must not change afterwards. It stays readable when it is renamed or deleted. */
-    default ByteBuffer map(String name) {
+    /** A copy of a whole file of under 2 GiB, on the heap. */
+    default ByteBuffer readWhole(String name) {
         try (File file = open(name)) {
             ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
             file.read(0, bytes);

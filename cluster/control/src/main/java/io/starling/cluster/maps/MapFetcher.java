@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the files that this node lacks, one at a time, and serves its own. A file is the same everywhere, so any holder can go on with it. */
 final class MapFetcher {
-    private static final int PIECE_BYTES = 256 << 10;
     /** A put waits no longer for a node that gets nowhere. */
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -144,11 +143,8 @@ final class MapFetcher {
                 .find(ask.getHash())
                 .filter(map -> ask.getOffset() < map.file().limit())
                 .filter(map -> env.backlog(new Address(asker, Address.AGENT), Traffic.REPAIR) == 0)
-                .ifPresent(map -> folder.read(
-                        map,
-                        (int) ask.getOffset(),
-                        (int) Math.min(PIECE_BYTES, map.file().limit() - ask.getOffset()),
-                        piece -> send(asker, ask.toBuilder().setContent(piece), Traffic.REPAIR)));
+                .map(map -> MapFolder.piece(map, (int) ask.getOffset()))
+                .ifPresent(piece -> send(asker, ask.toBuilder().setContent(piece), Traffic.REPAIR));
     }
 
     private void send(String node, MapPull.Builder pull, Traffic traffic) {

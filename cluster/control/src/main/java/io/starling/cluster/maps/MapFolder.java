@@ -3,12 +3,14 @@ package io.starling.cluster.maps;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.RoadMaps;
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
 import io.starling.roads.RoadMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +24,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's files of maps, each named by its hash. It keeps {@link RoadMaps} to those that are durable and sound. */
+/**
+ * A node's files of maps, each named by its hash. It keeps {@link RoadMaps} to those that are durable and sound. Those are
+ * copies on the heap, so nothing that happens to a file later reaches a query, and a damaged file is written again.
+ */
 final class MapFolder {
     private static final Logger LOG = LoggerFactory.getLogger(MapFolder.class);
 
@@ -38,11 +43,16 @@ final class MapFolder {
     /** One long sync of a whole file would hold up the ledger's. */
     private static final long SYNC_BYTES = 4 << 20;
 
+    private static final int PIECE_BYTES = 256 << 10;
+    /** Maps take at most this part of the node's room. */
+    private static final int ROOM_PARTS = 4;
+
     private static final String ENDING = ".map";
 
     private final Env env;
     private final Env.Lane lane;
     private final RoadMaps maps;
+    private final NodeRoom room;
     private final Supplier<Disk> disk;
     private final Runnable onNews;
     private final Map<Long, Upkeep> upkeeps = new HashMap<>();
@@ -54,6 +64,14 @@ final class MapFolder {
         long checkedNanos;
     }
 
+    private static final class NoRoom extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NoRoom(String message) {
+            super(message);
+        }
+    }
+
     /** Starts to read the folder. All work on it is done on a lane, and no failure of the disk stops the node. */
     MapFolder(Env env, Supplier<Disk> disk, Runnable onNews) {
         this.env = env;
@@ -61,6 +79,7 @@ final class MapFolder {
         this.onNews = onNews;
         lane = env.newLane("maps");
         maps = env.maps();
+        room = env.room();
         work(this::readAll, found -> found.forEach(this::add), MapFolder::warn);
         lane.submit(() -> {}, () -> read = true);
     }
@@ -80,7 +99,9 @@ final class MapFolder {
             } else if (now - upkeep.checkedNanos
                     > CHECK_NANOS + CHECK_NANOS_PER_BYTE * map.file().limit()) {
                 upkeep.checkedNanos = now;
-                work(() -> openKept(fileOf(map)), sound -> {}, failure -> {
+                String draft = newDraftName();
+                work(() -> mend(map, draft), sound -> {}, failure -> {
+                    delete(draft);
                     warn(failure);
                     remove(map);
                 });
@@ -88,14 +109,19 @@ final class MapFolder {
         }
     }
 
-    /** Gives a piece of a file, which may have to be read from the disk. */
-    void read(RoadMap map, int offset, int bytes, Consumer<ByteString> then) {
-        work(() -> ByteString.copyFrom(map.file().position(offset), bytes), then, MapFolder::warn);
+    /** The piece of a map's file that begins there. */
+    static ByteString piece(RoadMap map, int offset) {
+        ByteBuffer rest = map.file().position(offset);
+        return ByteString.copyFrom(rest, Math.min(PIECE_BYTES, rest.remaining()));
     }
 
     /** @param onFailure gets a {@link BadInput} for what is no sound map, and else the disk's failure */
     Draft newDraft(Consumer<RuntimeException> onFailure) {
-        return new Draft("draft-" + ++drafts, onFailure);
+        return new Draft(newDraftName(), onFailure);
+    }
+
+    private String newDraftName() {
+        return "draft-" + ++drafts;
     }
 
     /** A file that is still coming. After a failure or {@link #discard}, it does nothing more. */
@@ -117,7 +143,12 @@ final class MapFolder {
         void append(ByteString piece, Runnable then) {
             long offset = bytes;
             bytes += piece.size();
-            step(() -> write(name, offset, piece), written -> then.run());
+            step(
+                    () -> {
+                        checkRoom(offset + piece.size(), 0);
+                        return write(name, offset, piece);
+                    },
+                    written -> then.run());
         }
 
         void finish(Consumer<RoadMap> then) {
@@ -149,6 +180,9 @@ final class MapFolder {
     }
 
     private void add(RoadMap map) {
+        if (!upkeeps.containsKey(map.hash())) {
+            room.charge(map.file().limit());
+        }
         maps.add(map);
         upkeepOf(map).neededNanos = env.nanos();
         onNews.run();
@@ -165,7 +199,9 @@ final class MapFolder {
     /** A draft of the same file may be finished on the lane just before it is erased. */
     private void remove(RoadMap map) {
         maps.remove(map.hash());
-        upkeeps.remove(map.hash());
+        if (upkeeps.remove(map.hash()) != null) {
+            room.charge(-map.file().limit());
+        }
         work(() -> erase(fileOf(map)), erased -> maps.remove(map.hash()), MapFolder::warn);
     }
 
@@ -180,7 +216,7 @@ final class MapFolder {
                     try {
                         T result = job.get();
                         outcome.set(() -> then.accept(result));
-                    } catch (BadInput | UncheckedIOException failure) {
+                    } catch (BadInput | UncheckedIOException | NoRoom failure) {
                         outcome.set(() -> onFailure.accept(failure));
                     }
                 },
@@ -189,14 +225,18 @@ final class MapFolder {
 
     // The rest is for the lane.
 
+    /** A file for which there is no room stays, since it may be the last copy. */
     private List<RoadMap> readAll() {
         List<RoadMap> found = new ArrayList<>();
         for (String name : disk.get().list()) {
             try {
                 if (name.endsWith(ENDING)) {
-                    found.add(openKept(name));
+                    found.add(openKept(name, bytesOf(found)));
                     continue;
                 }
+            } catch (NoRoom failure) {
+                LOG.error("This node cannot use the map {}: {}.", name, failure.getMessage());
+                continue;
             } catch (BadInput | UncheckedIOException failure) {
                 warn(failure);
             }
@@ -205,19 +245,62 @@ final class MapFolder {
         return found;
     }
 
-    private RoadMap openKept(String name) {
-        RoadMap map = open(name);
+    private RoadMap openKept(String name, long pendingBytes) {
+        RoadMap map = open(name, pendingBytes);
         if (!fileOf(map).equals(name)) {
             throw BadInput.of("%s holds another map", name);
         }
         return map;
     }
 
-    private RoadMap open(String name) {
-        if (!disk.get().list().contains(name)) {
-            throw BadInput.of("%s is missing", name);
+    private RoadMap open(String name, long pendingBytes) {
+        try (Disk.File file = disk.get().open(name)) {
+            MapRules.checkSize(file.size());
+            checkRoom(file.size(), pendingBytes);
         }
-        return RoadMap.open(disk.get().map(name));
+        return RoadMap.open(disk.get().readWhole(name));
+    }
+
+    /** @param pendingBytes of maps that have been read, and are not yet among the node's */
+    private void checkRoom(long bytes, long pendingBytes) {
+        long mostBytes = room.limitBytes() / ROOM_PARTS;
+        if (bytesOf(maps.all()) + pendingBytes + bytes > mostBytes) {
+            throw new NoRoom("its heap holds " + (mostBytes >> 20) + " MiB of maps, with those that were replaced or"
+                    + " deleted in the last 30 s. Give it more heap");
+        } else if (!room.fits(bytes)) {
+            throw new NoRoom("its memory is too full");
+        }
+    }
+
+    private static long bytesOf(List<RoadMap> some) {
+        return some.stream().mapToLong(map -> map.file().limit()).sum();
+    }
+
+    /** Writes the map's file again, unless it is as it should be. */
+    private RoadMap mend(RoadMap map, String draft) {
+        if (!isWhole(map)) {
+            LOG.error("The file {} was damaged, and is written again. Check this node's disk.", fileOf(map));
+            for (int offset = 0; offset < map.file().limit(); offset += PIECE_BYTES) {
+                write(draft, offset, piece(map, offset));
+            }
+            sync(draft);
+            disk.get().rename(draft, fileOf(map));
+        }
+        return map;
+    }
+
+    private boolean isWhole(RoadMap map) {
+        ByteBuffer read = ByteBuffer.allocate(PIECE_BYTES);
+        try (Disk.File file = disk.get().open(fileOf(map))) {
+            boolean same = file.size() == map.file().limit();
+            for (int offset = 0; same && offset < map.file().limit(); offset += PIECE_BYTES) {
+                file.read(offset, read.clear());
+                same = read.flip().equals(piece(map, offset).asReadOnlyByteBuffer());
+            }
+            return same;
+        } catch (UncheckedIOException unreadable) {
+            return false;
+        }
     }
 
     private long write(String name, long offset, ByteString piece) {
@@ -236,12 +319,16 @@ final class MapFolder {
     }
 
     private RoadMap keep(String name) {
+        sync(name);
+        RoadMap map = open(name, 0);
+        disk.get().rename(name, fileOf(map));
+        return maps.find(map.hash()).orElse(map);
+    }
+
+    private void sync(String name) {
         try (Disk.File file = disk.get().open(name)) {
             file.sync();
         }
-        RoadMap map = open(name);
-        disk.get().rename(name, fileOf(map));
-        return map;
     }
 
     private String erase(String name) {

@@ -103,7 +103,7 @@ class RoadMapsTest {
         world.node("c").mapFolder().corrupt(new SplittableRandom(2));
         world.runFor(millis(15_000));
         for (String node : cluster.names) {
-            assertThat(RoadMap.open(world.node(node).mapFolder().map(hash(LARGE) + ".map"))
+            assertThat(RoadMap.open(world.node(node).mapFolder().readWhole(hash(LARGE) + ".map"))
                             .hash())
                     .isEqualTo(LARGE.map.hash());
         }
