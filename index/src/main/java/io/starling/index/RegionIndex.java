@@ -126,7 +126,7 @@ public final class RegionIndex {
     /**
      * Says that the subscriber of a new circle or area has its result at an earlier snapshot. If the region settled that
      * one within the two seconds before the query's turn, its first change is complete, is no reset, and holds only the
-     * difference. Its counts are then those that entered less those that left.
+     * difference, unless a whole result costs less. Its counts are then those that entered less those that left.
      *
      * @return whether the region remembers the snapshot now
      */

@@ -305,6 +305,27 @@ class RegionIndexTest {
     }
 
     @Test
+    void anAreaWithFewMatchesAmongManyChangesStartsAfreshRatherThanReadThemAll() {
+        put(0, LON, LAT, "free");
+        region.settle(1);
+        for (int key = 1; key < 2_000; key++) {
+            putWithin(key, 40_000);
+        }
+        region.settle(2);
+        for (int key = 1; key < 2_000; key++) {
+            putWithin(key, 40_000);
+        }
+        Filter free = Filter.newBuilder().addAll("free").build();
+        long few = region.watch(square(50_000).toBuilder().setFilter(free).build(), ANYWHERE, true);
+        long many = region.watch(square(50_000), ANYWHERE, true);
+        region.startFrom(few, 2);
+        region.startFrom(many, 2);
+        region.settle(3);
+        assertThat(region.subscribers.get(few).heldBefore).as("after a reset").isNegative();
+        assertThat(region.subscribers.get(many).heldBefore).isPositive();
+    }
+
+    @Test
     void ridersInACrowdThatFailsTheirFiltersSoonCostNoMoreThanTheirAnswers() {
         for (int key = 0; key < 10_000; key++) {
             int spreadE7 = key < 7_000 ? 10_000 : 1_000_000;

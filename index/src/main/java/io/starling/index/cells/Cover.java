@@ -104,6 +104,11 @@ public final class Cover {
                 & ~Strip.room((char) (shape >>> CORE_OR_SECONDS), centre, point);
     }
 
+    /** Whether the place is within the rim, and within the strip if there is one. */
+    public static boolean holds(long centre, long shape, long point) {
+        return hasStrip(shape) ? inStrip(centre, shape, point) < 0 : reach(centre, shape, point) < rim(shape);
+    }
+
     /** Every place that matters has a lower reach. */
     public static long rim(long shape) {
         return (shape >>> (RIM + EXPONENT_BITS) & DIGIT_MASK) << (shape >>> RIM);

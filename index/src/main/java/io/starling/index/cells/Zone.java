@@ -58,6 +58,11 @@ public final class Zone {
         return area && aheadSeconds == 0 ? shape | Cover.ofThresholds(thresholds) : shape;
     }
 
+    /** The same with its strip, if it has one. */
+    public long narrowedShape(double marginMeters) {
+        return strip == NO_STRIP ? shape(marginMeters) : Cover.narrowed(shape(marginMeters), strip);
+    }
+
     /** Returns a {@link Strip} for polygons about the present. */
     public static int stripOf(Polygons polygons, Polygons.Circles circles) {
         return 2 * circles.innerMeters() > circles.outerMeters()

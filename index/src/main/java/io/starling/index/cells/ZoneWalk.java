@@ -121,8 +121,7 @@ public final class ZoneWalk {
         double chord = Centre.chord(zone.meters + marginMeters);
         squaredChord = chord * chord;
         zone.centre.openWindow(chord);
-        discShape = zone.shape(grid.strayMeters(zone.centre, zone.meters, zone.aheadSeconds));
-        discShape = zone.strip == Strip.NONE ? discShape : Cover.narrowed(discShape, zone.strip);
+        discShape = zone.narrowedShape(grid.strayMeters(zone.centre, zone.meters, zone.aheadSeconds));
         lastEffortNanos = effort.nanos() + MOST_EFFORT_NANOS;
         double radii = 2 * zone.coreMeters > zone.meters ? 0.5 : 2;
         smallE7 = zone.polygons == null ? 0 : radii * zone.meters / Sphere.METERS_PER_E7;

@@ -4,6 +4,7 @@ import io.starling.index.labels.LabelFetcher;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
 import io.starling.index.store.Slack;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
@@ -124,9 +125,13 @@ public final class ChangeLog {
         size = 0;
     }
 
-    /** Brings the records of objects that are about to be added into the cache. */
-    public void fetch(int[] slots, int count) {
-        table.fetch(slots, count);
+    /** Brings its objects' records into the cache. */
+    public void fetch() {
+        long sum = 0;
+        for (int change = 0; change < size; change++) {
+            sum += table.place(slot(change)) + table.reported(slot(change));
+        }
+        Prefetch.keep(sum);
     }
 
     /** Adds an object as if it had been absent, unless it is here already. */

@@ -2,12 +2,11 @@ package io.starling.index.objects;
 
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
+import io.starling.index.store.Packed;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.LongPredicate;
 
 /**
  * The objects that have changed since one settle, found by where they were then. It reads only the {@link ObjectHistory}, and
@@ -15,22 +14,36 @@ import java.util.function.LongPredicate;
  */
 public final class Past {
     private static final int MOST_PER_TILE = 4;
+    private static final int SAMPLED_PLACES = 256;
     private static final int NONE = -1;
+
+    // A record's words.
+    private static final int PLACE = 0;
+    private static final int LABELS_AND_NEXT = 1;
+    private static final int ENTRY = 2;
+    private static final int WORDS = 3;
+
+    /** Judges what an object was. */
+    public interface Wanted {
+        boolean test(long place, int labels);
+    }
 
     private final ObjectHistory history;
     private final long first;
     private final Bits changed = new Bits();
     private long end;
 
-    // For each that was present: its place, and its first entry in the history, counted from the settle.
-    private final LongArrayList places = new LongArrayList();
-    private final IntArrayList entries = new IntArrayList();
+    /** A record for each that was present, with its first entry in the history, counted from the settle. */
+    private long[] records = {};
 
-    // Each is in the list of one of equal tiles, row by row. The outer tiles reach on without end.
-    private final IntArrayList nextInTile = new IntArrayList();
+    private int size;
+
+    // Each record is in the list of one of equal tiles, row by row. The outer tiles reach on without end.
     private Box bounds = new Box(0, 0, 0, 0);
     private int tilesPerSide = 1;
     private int[] firstInTile = {NONE};
+    private int[] countInTile = {0};
+    private int tiled;
 
     Past(ObjectHistory history, long first) {
         this.history = history;
@@ -43,17 +56,18 @@ public final class Past {
         int read = (int) (history.end() - end);
         for (; end < history.end(); end++) {
             if (changed.add(history.slot(end)) && history.labels(end) != LabelTable.ABSENT) {
-                places.add(history.place(end));
-                entries.add((int) (end - first));
+                add(end);
             }
         }
-        if (places.size() > MOST_PER_TILE * firstInTile.length) {
+        if (size > MOST_PER_TILE * firstInTile.length) {
             drawTiles();
         }
-        for (int at = nextInTile.size(); at < places.size(); at++, read++) {
-            int tile = tile(places.getLong(at));
-            nextInTile.add(firstInTile[tile]);
+        for (; tiled < size; tiled++, read++) {
+            int at = tiled * WORDS;
+            int tile = tile(records[at + PLACE]);
+            records[at + LABELS_AND_NEXT] = Packed.of(Packed.high(records[at + LABELS_AND_NEXT]), firstInTile[tile]);
             firstInTile[tile] = at;
+            countInTile[tile]++;
         }
         return read;
     }
@@ -69,38 +83,54 @@ public final class Past {
         slots.size(kept);
     }
 
-    /** Adds to the log those that were at a wanted place in the box, and perhaps at others that are wanted. */
-    public void addThoseIn(Box box, LongPredicate wanted, ChangeLog log) {
-        IntArrayList found = new IntArrayList();
-        for (int row = row(box.south()); row <= row(box.north()); row++) {
-            for (int column = column(box.west()); column <= column(box.east()); column++) {
-                find(row * tilesPerSide + column, wanted, found);
+    /** Returns how many tiles and records {@link #addThoseIn} would read. It stops counting soon after the most. */
+    public long reads(Box box, long most) {
+        long reads = 0;
+        int west = column(box.west());
+        int east = column(box.east());
+        for (int row = row(box.south()), north = row(box.north()); row <= north && reads <= most; row++) {
+            for (int tile = row * tilesPerSide + west; tile <= row * tilesPerSide + east; tile++) {
+                reads += 1 + countInTile[tile];
             }
         }
-        int[] slots = new int[found.size()];
-        for (int i = 0; i < slots.length; i++) {
-            slots[i] = history.slot(first + found.getInt(i));
-        }
-        log.fetch(slots, slots.length);
-        for (int i = 0; i < slots.length; i++) {
-            history.replay(first + found.getInt(i), log);
+        return reads;
+    }
+
+    /** Adds to the log the wanted ones that were in the box, and perhaps others that are wanted. */
+    public void addThoseIn(Box box, Wanted wanted, ChangeLog log) {
+        int west = column(box.west());
+        int east = column(box.east());
+        for (int row = row(box.south()), north = row(box.north()); row <= north; row++) {
+            for (int tile = row * tilesPerSide + west; tile <= row * tilesPerSide + east; tile++) {
+                for (int at = firstInTile[tile]; at != NONE; at = Packed.low(records[at + LABELS_AND_NEXT])) {
+                    if (wanted.test(records[at + PLACE], Packed.high(records[at + LABELS_AND_NEXT]))) {
+                        history.replay(first + records[at + ENTRY], log);
+                    }
+                }
+            }
         }
     }
 
-    private void find(int tile, LongPredicate wanted, IntArrayList found) {
-        for (int at = firstInTile[tile]; at != NONE; at = nextInTile.getInt(at)) {
-            if (wanted.test(places.getLong(at))) {
-                found.add(entries.getInt(at));
-            }
+    private void add(long position) {
+        int at = size++ * WORDS;
+        if (at == records.length) {
+            records = Arrays.copyOf(records, (int) (size + size / 2 + history.end() - position) * WORDS);
         }
+        records[at + PLACE] = history.place(position);
+        records[at + LABELS_AND_NEXT] = Packed.of(history.labels(position), NONE);
+        records[at + ENTRY] = position - first;
     }
 
+    /** They span a sample of the places, which as a rule lacks the few that are far off. */
     private void drawTiles() {
-        bounds = Box.around(places.toLongArray());
-        tilesPerSide = 1 + (int) Math.sqrt(places.size());
+        long[] sample = new long[Math.min(size, SAMPLED_PLACES)];
+        Arrays.setAll(sample, i -> records[(int) ((long) i * size / sample.length) * WORDS + PLACE]);
+        bounds = Box.around(sample);
+        tilesPerSide = 1 + (int) Math.sqrt(size);
         firstInTile = new int[tilesPerSide * tilesPerSide];
+        countInTile = new int[firstInTile.length];
         Arrays.fill(firstInTile, NONE);
-        nextInTile.clear();
+        tiled = 0;
     }
 
     private int tile(long place) {

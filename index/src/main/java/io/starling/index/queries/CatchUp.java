@@ -8,6 +8,7 @@ import io.starling.index.objects.RegionObjects;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 
 /**
  * Starts a circle or area whose subscriber has its result from an earlier snapshot. Only an object that has changed since
@@ -16,6 +17,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class CatchUp {
     /** What a large polygon may take for each change. Past that it is gathered afresh, which can be done in steps. */
     private static final int USUAL_EFFORT_NANOS = 1_000;
+
+    /** A whole result costs about so many reads of the past for each object in its leaves, and a few objects more. */
+    private static final int READS_PER_OBJECT = 4;
+
+    private static final int OBJECTS_PER_RESET = 16;
+    private static final int READ_NANOS = 10;
 
     private final Settlement settlement;
     private final RegionObjects fleet;
@@ -33,9 +40,13 @@ final class CatchUp {
         log = new ChangeLog(fleet.table);
     }
 
-    /** Sends what has changed. Returns false, and sends nothing, if that is too long or too slow. */
+    /** Sends what has changed. Returns false, and sends nothing, if that is too long, or dearer than a whole result. */
     boolean send(AreaQuery query, Past past) {
-        logChangesNear(query, past);
+        search.collectNear(query, near);
+        if (!logFormerMembers(query, past)) {
+            return false;
+        }
+        logNewcomers(query, past);
         settlement.budget.spend((long) Settlement.HIT_NANOS * log.size());
         long mostEffortNanos = settlement.effort.nanos() + Settlement.STEP_NANOS;
         int change = 0;
@@ -63,26 +74,38 @@ final class CatchUp {
         near.trim(AreaSearch.PIECE_MEMBERS);
     }
 
-    private void logChangesNear(AreaQuery query, Past past) {
+    /** The past has the objects of all tags in all of the disc, which may be far more than the query's leaves have. */
+    private boolean logFormerMembers(AreaQuery query, Past past) {
         double travelMeters = Sphere.TOP_SPEED * query.aheadSeconds;
         query.describe(zone);
-        long shape = zone.shape(travelMeters);
-        Box centre = new Box(query.lonE7, query.latE7, query.lonE7, query.latE7);
-        for (Box box : centre.widenedBy(zone.meters + travelMeters)) {
-            past.addThoseIn(
-                    box,
-                    place -> Cover.reach(Cover.point(query.place()), shape, Cover.point(place)) < Cover.rim(shape),
-                    log);
+        List<Box> boxes =
+                new Box(query.lonE7, query.latE7, query.lonE7, query.latE7).widenedBy(zone.meters + travelMeters);
+        long most = (long) READS_PER_OBJECT * (OBJECTS_PER_RESET + near.size());
+        long reads = 0;
+        for (Box box : boxes) {
+            reads += past.reads(box, most);
         }
-        search.collectNear(query, near);
+        if (reads > most) {
+            return false;
+        }
+        settlement.budget.spend(READ_NANOS * reads);
+        long centre = Cover.point(query.place());
+        long shape = zone.narrowedShape(travelMeters);
+        Past.Wanted wanted = (place, labels) ->
+                Cover.holds(centre, shape, Cover.point(place)) && query.filter.accepts(labels, fleet.labels);
+        boxes.forEach(box -> past.addThoseIn(box, wanted, log));
+        return true;
+    }
+
+    private void logNewcomers(AreaQuery query, Past past) {
         if (query.reportsMoves()) {
             fleet.table.fetch(near.elements(), near.size());
             near.forEach((int slot) -> settlement.hold(slot));
         }
         past.keepChanged(near);
-        log.fetch(near.elements(), near.size());
-        // One that is not in the log yet was too far away to be a member, which is as good as absent.
+        // One that is not in the log yet was no member, which is as good as absent.
         near.forEach((int slot) -> log.addAsNew(slot));
+        log.fetch();
         log.complete();
     }
 }

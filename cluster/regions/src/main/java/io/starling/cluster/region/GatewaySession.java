@@ -112,8 +112,8 @@ final class GatewaySession implements FrameSender.Parts {
         return dueQueue(snapshot) != null;
     }
 
-    /** Starts about this many of the parts that wait for no later snapshot. */
-    void startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
+    /** Starts about this many of the parts that wait for no later snapshot, and returns how many. */
+    int startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
         int left = most;
         for (WaitingInstalls queue = dueQueue(snapshot); left > 0 && queue != null; queue = dueQueue(snapshot)) {
             var install = new Install();
@@ -125,6 +125,7 @@ final class GatewaySession implements FrameSender.Parts {
             }
         }
         lateStarts -= most - left;
+        return most - left;
     }
 
     void onResults(Results.Parcel results) {

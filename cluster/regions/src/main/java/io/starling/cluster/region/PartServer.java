@@ -209,10 +209,7 @@ final class PartServer {
         }
         settle(searching);
         sendIfPressing();
-        boolean unfinished = false;
-        for (GatewaySession session : sessions.all()) {
-            unfinished |= session.hasDueParts(snapshot);
-        }
+        boolean unfinished = sessionsWithDueParts() > 0;
         loading.run();
         for (HostedRegion region : regions.values()) {
             unfinished |= region.hasWork() || region.canLoad();
@@ -249,12 +246,26 @@ final class PartServer {
         late.catchUp();
     }
 
-    /** All may be in one region, whose thread cannot put them off or share them. So more threads allow no more. */
+    /**
+     * All may be in one region, whose thread cannot put them off or share them. So more threads allow no more.
+     * What one session leaves goes to the others.
+     */
     private void startParts() {
-        int most = (int) (searches.nanos() / NANOS_PER_START);
-        for (GatewaySession session : sessions.all()) {
-            session.startParts(snapshot, 1 + most / sessions.all().size(), regions);
+        int left = (int) (searches.nanos() / NANOS_PER_START);
+        for (int due = sessionsWithDueParts(); due > 0 && left > 0; due = sessionsWithDueParts()) {
+            int share = 1 + left / due;
+            for (GatewaySession session : sessions.all()) {
+                left -= session.startParts(snapshot, share, regions);
+            }
         }
+    }
+
+    private int sessionsWithDueParts() {
+        int due = 0;
+        for (GatewaySession session : sessions.all()) {
+            due += session.hasDueParts(snapshot) ? 1 : 0;
+        }
+        return due;
     }
 
     /** Returns about how long searches took that used up what they were given. Shorter ones count as upkeep. */

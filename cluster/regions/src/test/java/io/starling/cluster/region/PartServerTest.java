@@ -20,7 +20,7 @@ class PartServerTest {
     /** The host says nothing during a turn, so a long one would make its gateways move yet more parts. */
     @ParameterizedTest
     @ValueSource(ints = {1, 8})
-    void aBurstOfStartsInOneRegionTakesAsManyTurnsWhateverTheThreads(int threads) {
+    void aBurstOfStartsInOneRegionTakesAsManyTurnsWhateverTheThreadsAndTheIdleSessions(int threads) {
         var node = new World(1).node("host").boot();
         node.spawn(Address.FIRST_HOST, own -> (from, message) -> {});
         node.spawn(Address.QUERIES, own -> (from, message) -> {});
@@ -28,6 +28,7 @@ class PartServerTest {
         var server = new PartServer(env, new Long2ObjectOpenHashMap<>(), threads, 4L << 30);
         server.sessions.onGateways(
                 List.of(Peer.newBuilder().setNode("host").setIncarnation(1).build()));
+        server.onMessage(new Address("host", Address.FIRST_HOST), installs(0, env.incarnation()));
         server.onMessage(new Address("host", Address.QUERIES), installs(5000, env.incarnation()));
 
         int turns = 0;
