@@ -110,6 +110,10 @@ final class NodeCommand implements Callable<Integer> {
             description = "Threads that own regions. Default: half the cores, up to 8.")
     int hosts = Math.max(1, Math.min(MOST_DEFAULT_HOSTS, Runtime.getRuntime().availableProcessors() / 2));
 
+    /**
+     * Gains only a test of regions on every node, so turn it on for that alone. It is off because more working hosts
+     * mean longer rounds and more cores. See journal 840.
+     */
     @Option(
             names = "--eager",
             defaultValue = "${env:STARLING_EAGER:-false}",
