@@ -20,6 +20,8 @@ export interface Filter {
   none?: string[];
   /** By field. Both bounds are inclusive. */
   where?: Record<string, { min?: number; max?: number }>;
+  /** Not in a fence. */
+  maxAgeSeconds?: number;
 }
 
 export interface Update {
@@ -85,7 +87,7 @@ export interface Road {
 }
 
 export type Query = (
-  | { nearest: { lon: number; lat: number; k: number; maxMeters?: number; road?: Road } }
+  | { nearest: { lon: number; lat: number; k: number; maxMeters?: number; road?: Road }; within?: object }
   | { circle: { lon: number; lat: number; meters: number }; count?: boolean; sampleOneIn?: number }
   | { within: object; count?: boolean; sampleOneIn?: number }
   | { ids: string[] }

@@ -111,8 +111,8 @@ export class WatchState implements Watch {
 
   replace(query: Query): void {
     // The node ranks a nearest result, so that comes whole. The name is first, for an error to echo it.
-    const area: { circle?: unknown; within?: unknown; count?: unknown } = { count: false, ...query };
-    const changes = Boolean(area.circle ?? area.within) && !area.count;
+    const area: { nearest?: unknown; circle?: unknown; within?: unknown; count?: unknown } = { count: false, ...query };
+    const changes = Boolean(area.circle ?? area.within) && !area.nearest && !area.count;
     const head = { op: 'watch', query: this.name, version: this.version + 1, moves: this.#moves, changes };
     const line = JSON.stringify({ ...head, ...query });
     const bytes = Buffer.byteLength(line);

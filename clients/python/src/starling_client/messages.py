@@ -30,6 +30,7 @@ class Filter(TypedDict, total=False):
     any: list[str]
     none: list[str]
     where: dict[str, Range]
+    maxAgeSeconds: float
 
 
 class Update(TypedDict, total=False):
@@ -99,7 +100,7 @@ class Circle(TypedDict):
 
 
 class Query(TypedDict, total=False):
-    """Has one of nearest, circle, within and ids."""
+    """Has one of nearest, circle, within and ids, or nearest together with within."""
     nearest: Nearest
     circle: Circle
     within: dict[str, Any]

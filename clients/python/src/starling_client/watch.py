@@ -50,7 +50,7 @@ class WatchState:
 
     def ask(self, query: Query) -> None:
         # The node ranks a nearest result, so that comes whole. The name is first, for an error to echo it.
-        changes = ("circle" in query or "within" in query) and not query.get("count")
+        changes = ("circle" in query or "within" in query) and "nearest" not in query and not query.get("count")
         line = json.dumps({"op": "watch", "query": self.name, "version": self.version + 1, "moves": self._moves,
                            "changes": changes, **query})
         if len(line) >= MOST_LINE_BYTES:

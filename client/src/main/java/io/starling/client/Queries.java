@@ -41,6 +41,13 @@ public final class Queries {
         return query;
     }
 
+    /** The k nearest of the objects inside an area, such as that of {@link #within}. */
+    public static Query.Builder nearest(double lon, double lat, int k, Area within) {
+        Query.Builder query = nearest(lon, lat, k);
+        query.getNearestBuilder().setWithin(within);
+        return query;
+    }
+
     public static Query.Builder circle(double lon, double lat, double meters) {
         return Query.newBuilder()
                 .setCircle(Circle.newBuilder().setLon(lon).setLat(lat).setMeters(meters));

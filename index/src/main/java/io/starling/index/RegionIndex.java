@@ -118,6 +118,11 @@ public final class RegionIndex {
         active().unwatch(handle);
     }
 
+    /** Gives a new nearest query its {@code within}, prepared. */
+    public void confine(int handle, Polygons area) {
+        active().confine(handle, area);
+    }
+
     /** Leaves the members out of all of a new circle's or area's changes. They come only when the count changes. */
     public void countOnly(int handle) {
         active().countOnly(handle);

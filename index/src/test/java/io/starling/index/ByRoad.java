@@ -18,14 +18,14 @@ record ByRoad(RoadMap map, RoadOracle oracle) {
         this(town.map, new RoadOracle(town));
     }
 
-    List<Member> answer(Query query, double reachMeters, Map<Integer, Report> fleet) {
+    List<Member> answer(Query query, double reachMeters, Map<Integer, Report> fleet, long snapshot) {
         var nearest = query.getNearest();
         var metric = new Metric(map, nearest.getRoad());
         long rider = Place.of(Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
         Query all = query.toBuilder()
                 .setNearest(nearest.toBuilder().clearMaxMeters().setK(Integer.MAX_VALUE))
                 .build();
-        return FullScan.answer(all, Double.POSITIVE_INFINITY, fleet.values()).stream()
+        return FullScan.answer(all, Double.POSITIVE_INFINITY, fleet.values(), snapshot).stream()
                 .flatMap(member -> {
                     Report report = fleet.get(member.getKey());
                     long place = Place.of(report.lonE7(), report.latE7());

@@ -106,14 +106,21 @@ final class CheckedRegion implements PartialSink {
         } else {
             subscriber.handle = index.watch(query, reachMeters, moves, withFlags(nextTag));
         }
-        subscribers.put(nextTag, subscriber);
-        return nextTag++;
+        return add(subscriber);
     }
 
     long watch(Query query, double reachMeters, ByRoad roads) {
         Subscriber subscriber = new Subscriber(query, reachMeters, true);
         subscriber.roads = Optional.of(roads);
         subscriber.handle = index.watch(query, roads.map(), reachMeters, withFlags(nextTag));
+        return add(subscriber);
+    }
+
+    private long add(Subscriber subscriber) {
+        if (subscriber.query.getNearest().hasWithin()) {
+            index.confine(
+                    subscriber.handle, Polygons.of(subscriber.query.getNearest().getWithin()));
+        }
         subscribers.put(nextTag, subscriber);
         return nextTag++;
     }
@@ -143,7 +150,7 @@ final class CheckedRegion implements PartialSink {
     /** Returns whether the index remembers the snapshot. */
     boolean startFrom(long tag, long snapshot) {
         Subscriber subscriber = subscribers.get(tag);
-        List<Member> held = FullScan.answer(subscriber.query, 0, pasts.get(snapshot));
+        List<Member> held = FullScan.answer(subscriber.query, 0, pasts.get(snapshot), snapshot);
         subscriber.members.apply(Change.newBuilder().addAllEntered(held).build());
         subscriber.heldBefore = held.size();
         return index.startFrom(subscriber.handle, snapshot);
@@ -292,8 +299,8 @@ final class CheckedRegion implements PartialSink {
         }
         List<Member> truth = subscriber
                 .roads
-                .map(roads -> roads.answer(subscriber.query, subscriber.reachMeters, fleet))
-                .orElseGet(() -> FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values()));
+                .map(roads -> roads.answer(subscriber.query, subscriber.reachMeters, fleet, snapshot))
+                .orElseGet(() -> FullScan.answer(subscriber.query, subscriber.reachMeters, fleet.values(), snapshot));
         if (subscriber.countOnly) {
             assertThat(subscriber.count).as("%s", subscriber.query).isEqualTo(truth.size());
             return;

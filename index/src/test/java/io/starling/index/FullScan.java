@@ -1,6 +1,7 @@
 package io.starling.index;
 
 import io.starling.api.Members;
+import io.starling.api.v1.Area;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
@@ -24,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class FullScan {
     private FullScan() {}
 
-    static List<Member> answer(Query query, double reachMeters, Collection<Report> fleet) {
+    static List<Member> answer(Query query, double reachMeters, Collection<Report> fleet, long snapshot) {
         List<Member> members = new ArrayList<>();
         Projection at = new Projection();
         for (Report report : fleet) {
-            if (!admits(query, report)) {
+            if (!admits(query, report) || isTooOld(query.getFilter(), report, snapshot)) {
                 continue;
             }
             boolean moving = report.speedMicros() > 0 && report.headingE7() != ObjectState.NO_HEADING;
@@ -58,6 +59,11 @@ final class FullScan {
                         == 0;
     }
 
+    private static boolean isTooOld(Filter filter, Report report, long snapshot) {
+        long ageMs = (snapshot - report.reported()) / 1000;
+        return filter.hasMaxAgeSeconds() && ageMs / 1e3 > filter.getMaxAgeSeconds();
+    }
+
     private static boolean holds(Range range, @Nullable Double value) {
         return value != null
                 && !(range.hasMin() && value < range.getMin())
@@ -67,6 +73,9 @@ final class FullScan {
     private static double metersIfInside(Query query, double reachMeters, Projection at) {
         if (query.hasNearest()) {
             var nearest = query.getNearest();
+            if (nearest.hasWithin() && !covers(nearest.getWithin(), at)) {
+                return -1;
+            }
             double meters = meters(nearest.getLon(), nearest.getLat(), at);
             return meters > reachMeters || (nearest.hasMaxMeters() && meters > nearest.getMaxMeters()) ? -1 : meters;
         }
@@ -74,9 +83,13 @@ final class FullScan {
             double meters = meters(query.getCircle().getLon(), query.getCircle().getLat(), at);
             return meters > query.getCircle().getMeters() ? -1 : meters;
         }
+        return covers(query.getWithin(), at) ? 0 : -1;
+    }
+
+    private static boolean covers(Area area, Projection at) {
         long x = Math.round(at.lonE7());
         long y = Math.round(at.latE7());
-        return query.getWithin().getPolygonsList().stream().anyMatch(polygon -> covers(polygon, x, y)) ? 0 : -1;
+        return area.getPolygonsList().stream().anyMatch(polygon -> covers(polygon, x, y));
     }
 
     private static double meters(double lon, double lat, Projection at) {

@@ -62,15 +62,38 @@ class RandomRegionTest {
     @MethodSource("seeds")
     void theyDoSoOnSeveralThreads(long seed) {
         Room room = seed % 5 == 4 ? new SmallRoom(256 << 10) : Room.UNLIMITED;
-        play(seed, room, seed % 2 == 0 ? new RandomFields(seed) : null, seed % 3 == 0 ? SPACES.size() : 1, true);
+        play(
+                new RandomWorld(seed),
+                seed,
+                room,
+                seed % 2 == 0 ? new RandomFields(seed) : null,
+                seed % 3 == 0 ? SPACES.size() : 1,
+                true);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void theyDoSoWithAgesAndWithAreasForTheNearest(long seed) {
+        var world = new RandomWorld(seed);
+        world.asksFurther = true;
+        var room = new SmallRoom(256 << 10);
+        RandomFields fields = seed % 4 == 0 ? new RandomFields(seed) : null;
+        play(
+                world,
+                seed,
+                seed % 5 == 4 ? room : Room.UNLIMITED,
+                fields,
+                seed % 7 == 0 ? SPACES.size() : 1,
+                seed % 3 == 0);
+        assertThat(room.usedBytes).isZero();
     }
 
     private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces) {
-        play(seed, room, fields, spaces, false);
+        play(new RandomWorld(seed), seed, room, fields, spaces, false);
     }
 
-    private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces, boolean helped) {
-        RandomWorld world = new RandomWorld(seed);
+    private static void play(
+            RandomWorld world, long seed, Room room, @Nullable RandomFields fields, int spaces, boolean helped) {
         Random random = world.random;
         CheckedRegion region = new CheckedRegion(world.box, room);
         var helpers = new RealHelpers(region, seed);
@@ -177,7 +200,7 @@ class RandomRegionTest {
     private static void checkFootprint(CheckedRegion region, CheckedRegion.Subscriber subscriber) {
         Query query = subscriber.query;
         Footprint footprint = Footprint.of(query);
-        for (Member member : FullScan.answer(query, subscriber.reachMeters, region.fleet.values())) {
+        for (Member member : FullScan.answer(query, subscriber.reachMeters, region.fleet.values(), 0)) {
             Box spot = new Box(member.getLonE7(), member.getLatE7(), member.getLonE7(), member.getLatE7());
             assertThat(footprint.touches(spot, member.getMeters()))
                     .as("%s reaches %s", query, spot)

@@ -38,6 +38,9 @@ final class RandomWorld {
 
     private final List<Filter> filters = new ArrayList<>();
 
+    /** Reports have old fix times, filters limit ages, and nearest queries have areas. */
+    boolean asksFurther;
+
     RandomWorld(long seed) {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         spot = SPOTS[Math.floorMod(seed, SPOTS.length)];
@@ -77,7 +80,7 @@ final class RandomWorld {
                 sameMotion ? old.speedMicros() : speedMicros(),
                 sameMotion ? old.headingE7() : headingE7(),
                 seq,
-                snapshot,
+                asksFurther && random.nextInt(3) == 0 ? snapshot - lagMicros() : snapshot,
                 random.nextInt(4) == 0 ? snapshot + random.nextInt(1, 20_000_000) : ObjectState.NEVER,
                 sameLabels ? old.tags() : labels(),
                 sameLabels ? old.marks() : random.nextInt(5) == 0 ? labels() : List.of());
@@ -104,6 +107,9 @@ final class RandomWorld {
                     .setLon(lon)
                     .setLat(lat)
                     .setK(random.nextInt(1, random.nextInt(8) == 0 ? 300 : 7));
+            if (asksFurther && random.nextInt(3) == 0) {
+                nearest.setWithin(area(random.nextBoolean() ? centre : place()));
+            }
             query.setNearest(random.nextInt(4) == 0 ? nearest.setMaxMeters(meters) : nearest);
         } else if (shape == 2) {
             query.setCircle(Circle.newBuilder().setLon(lon).setLat(lat).setMeters(meters));
@@ -235,7 +241,16 @@ final class RandomWorld {
                 default -> filter.addAny(label);
             }
         }
+        if (asksFurther && random.nextInt(3) > 0) {
+            filter.setMaxAgeSeconds(List.of(0.0, 0.1, 0.199, 0.3, 1.0, 2.5, 6.0).get(random.nextInt(7)));
+        }
         return filter.build();
+    }
+
+    /** Many reports end up within a microsecond of a limit. */
+    private long lagMicros() {
+        return 100_000L * random.nextInt(random.nextBoolean() ? 4 : 40)
+                + random.nextLong(2) * random.nextInt(999, 1001);
     }
 
     private static int lonWithin(long lonE7) {

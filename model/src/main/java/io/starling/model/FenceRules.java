@@ -85,6 +85,9 @@ public final class FenceRules {
         if (corners > CORNERS) {
             throw BadInput.of("within has %d corners, over a fence's limit of %d; simplify it", corners, CORNERS);
         }
+        if (fence.getFilter().hasMaxAgeSeconds()) {
+            throw new BadInput("maxAgeSeconds does not go with a fence; give the reports a ttlSeconds instead");
+        }
         QueryRules.check(query(fence));
         if (corners > FEW_CORNERS && Polygons.of(fence.getWithin()).testNanos() > MOST_TEST_NANOS) {
             throw new BadInput(

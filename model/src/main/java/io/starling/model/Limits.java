@@ -45,6 +45,9 @@ public final class Limits {
     /** The corners of all an area's rings together. */
     public static final int CORNERS = 250_000;
 
+    /** The same for the area of a nearest query, which every region gets whole, and again with each move. */
+    public static final int NEAREST_CORNERS = 12_000;
+
     public static final int AHEAD_SECONDS = 120;
 
     /** The longest way of a query by road. */

@@ -31,7 +31,7 @@ public final class QueryRules {
         switch (query.getShapeCase()) {
             case NEAREST -> checkNearest(query.getNearest());
             case CIRCLE -> checkCircle(query.getCircle());
-            case WITHIN -> checkArea(query.getWithin());
+            case WITHIN -> checkArea(query.getWithin(), Limits.CORNERS);
             case IDS -> checkIds(query.getIds());
             case SHAPE_NOT_SET -> throw new BadInput("a query needs one of nearest, circle, within and ids");
         }
@@ -70,6 +70,7 @@ public final class QueryRules {
 
     public static void checkFilter(Filter filter) {
         checkKnown("the filter", filter);
+        Ages.check(filter);
         checkTexts("the filter's all", filter.getAllList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
         checkTexts("the filter's any", filter.getAnyList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
         checkTexts("the filter's none", filter.getNoneList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
@@ -176,6 +177,9 @@ public final class QueryRules {
                     "nearest.k must be from 1 to %d, but is %d", Limits.K, Integer.toUnsignedLong(nearest.getK()));
         }
         checkMeters("nearest.maxMeters", nearest.getMaxMeters());
+        if (nearest.hasWithin()) {
+            checkArea(nearest.getWithin(), Limits.NEAREST_CORNERS);
+        }
     }
 
     private static void checkIds(IdList ids) {
@@ -201,7 +205,7 @@ public final class QueryRules {
         }
     }
 
-    private static void checkArea(Area area) {
+    private static void checkArea(Area area, int mostCorners) {
         checkKnown("within", area);
         if (area.getPolygonsCount() == 0) {
             throw new BadInput("within has no polygon");
@@ -216,8 +220,8 @@ public final class QueryRules {
             }
             for (int r = 0; r < polygon.getRingsCount(); r++) {
                 corners += polygon.getRings(r).getLonLatCount() / 2;
-                if (corners > Limits.CORNERS) {
-                    throw BadInput.of("within is over the limit of %d corners; simplify it", Limits.CORNERS);
+                if (corners > mostCorners) {
+                    throw BadInput.of("within is over the limit of %d corners; simplify it", mostCorners);
                 }
                 try {
                     checkRing(polygon.getRings(r));

@@ -1,6 +1,7 @@
 package io.starling.cli.remote;
 
 import com.google.common.primitives.Doubles;
+import io.starling.api.v1.Area;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Road;
 import io.starling.cli.trace.InputFile;
@@ -60,7 +61,10 @@ final class QueryOptions {
     @Nullable
     String circle;
 
-    @Option(names = "--within", paramLabel = "FILE", description = "The objects in the area of this GeoJSON file.")
+    @Option(
+            names = "--within",
+            paramLabel = "FILE",
+            description = "The objects in the area of this GeoJSON file. May go with --nearest.")
     @Nullable
     Path within;
 
@@ -87,8 +91,12 @@ final class QueryOptions {
     @Nullable
     Double aheadSeconds;
 
+    @Option(names = "--max-age", paramLabel = "SECONDS", description = "Only objects whose last report is no older.")
+    @Nullable
+    Double maxAgeSeconds;
+
     Query query() throws IOException {
-        if (Stream.of(json, nearest, circle, within, ids)
+        if (Stream.of(json, nearest, circle, nearest == null ? within : null, ids)
                         .filter(Objects::nonNull)
                         .count()
                 != 1) {
@@ -113,6 +121,9 @@ final class QueryOptions {
             query.setAheadSeconds(aheadSeconds);
         }
         query.mergeFilter(filter.filter());
+        if (maxAgeSeconds != null) {
+            query.getFilterBuilder().setMaxAgeSeconds(maxAgeSeconds);
+        }
         include.forEach(word -> query.addInclude(Includes.named(word)));
         QueryRules.check(query.build());
         return query.build();
@@ -130,7 +141,11 @@ final class QueryOptions {
     private Query.Builder shape() throws IOException {
         if (nearest != null) {
             double[] place = numbers(nearest, "--nearest LON,LAT", 2);
-            return Queries.nearest(place[0], place[1], DEFAULT_K);
+            Query.Builder query = Queries.nearest(place[0], place[1], DEFAULT_K);
+            if (within != null) {
+                query.getNearestBuilder().setWithin(area(within));
+            }
+            return query;
         }
         if (circle != null) {
             double[] values = numbers(circle, "--circle LON,LAT,METERS", 3);
@@ -140,10 +155,13 @@ final class QueryOptions {
             return Queries.ids(ids);
         }
         if (within != null) {
-            return Query.newBuilder()
-                    .setWithin(QueryReader.parseArea(InputFile.read(within).content()));
+            return Query.newBuilder().setWithin(area(within));
         }
         return QueryReader.parse(Objects.requireNonNull(json).getBytes(StandardCharsets.UTF_8)).toBuilder();
+    }
+
+    private static Area area(Path file) throws IOException {
+        return QueryReader.parseArea(InputFile.read(file).content());
     }
 
     private static double[] numbers(String text, String form, int count) {

@@ -2,10 +2,13 @@ package io.starling.index.cells;
 
 import io.starling.index.store.Packed;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
+import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Goes through the leaves of some grids that have objects, in the order of how near to a centre those can be. */
 public final class NearestLeaves {
@@ -18,6 +21,7 @@ public final class NearestLeaves {
     public final Centre centre = new Centre();
 
     private final Cells cells;
+    private final Effort effort;
 
     /** The bits of a float that is at most the chord to a cell's objects, and where its words are. */
     private final LongHeapPriorityQueue waiting = new LongHeapPriorityQueue();
@@ -26,9 +30,11 @@ public final class NearestLeaves {
     private int end;
     private GridFrame frame = GridFrame.of(Box.GLOBE);
     private int leaf;
+    private @Nullable Polygons area;
     private int grid;
 
-    public NearestLeaves(Cells cells) {
+    public NearestLeaves(Cells cells, Effort effort) {
+        this.effort = effort;
         this.cells = cells;
     }
 
@@ -55,6 +61,11 @@ public final class NearestLeaves {
         return perSquareE7 == 0
                 ? Double.POSITIVE_INFINITY
                 : Math.sqrt(objects * centre.cosLat() / (Math.PI * perSquareE7)) * Sphere.METERS_PER_E7;
+    }
+
+    /** From the next start on, it passes over cells whose objects cannot count as being in this area, unless that is null. */
+    public void confine(@Nullable Polygons polygons) {
+        area = polygons;
     }
 
     /** The bound is a chord, and is only ever lowered. */
@@ -141,10 +152,17 @@ public final class NearestLeaves {
         }
         if (cells.link(cell) != 0) {
             double chord = Math.sqrt(centre.leastSquaredChord(west, south, bits, frame)) - margin(marginAndGrid);
-            if (chord <= bound) {
+            if (chord <= bound && (area == null || touches(area, west, south, bits, margin(marginAndGrid)))) {
                 add(cell, west, south, bits, marginAndGrid, (float) chord);
             }
         }
+    }
+
+    private boolean touches(Polygons polygons, long west, long south, int bits, double marginMeters) {
+        long last = (1L << bits) - 1;
+        var box = new Box((int) west, (int) south, (int) Math.min(frame.east(), west + last), (int)
+                Math.min(frame.north(), south + last));
+        return polygons.touches(box, marginMeters / Sphere.TOP_SPEED, effort);
     }
 
     private void add(int cell, long west, long south, int bits, long marginAndGrid, float chord) {

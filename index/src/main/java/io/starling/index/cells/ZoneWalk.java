@@ -176,7 +176,10 @@ public final class ZoneWalk {
             return !polygons.touches(box, marginMeters / Sphere.TOP_SPEED, effort);
         }
         Overlap overlap = polygons.overlap(box, effort);
-        if (overlap == Overlap.ALL && bits >= LEAST_INNER_BITS && isInsideWithMargin(polygons, west, south, side)) {
+        if (zone.area
+                && overlap == Overlap.ALL
+                && bits >= LEAST_INNER_BITS
+                && isInsideWithMargin(polygons, west, south, side)) {
             addAll(cell, Place.of((int) (west + side / 2), (int) (south + side / 2)), zone.innerShape(side));
             return true;
         }

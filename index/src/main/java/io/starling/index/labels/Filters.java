@@ -3,6 +3,7 @@ package io.starling.index.labels;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Filter;
 import io.starling.index.store.Numbers;
+import io.starling.model.Ages;
 import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -96,7 +97,8 @@ public final class Filters {
                 key,
                 space != SpacePrefix.DEFAULT,
                 required.toIntArray(),
-                alternatives.isEmpty() ? NONE : alternatives.toIntArray());
+                alternatives.isEmpty() ? NONE : alternatives.toIntArray(),
+                Ages.lifeMicros(source));
     }
 
     private void addOnce(IntArrayList conditions, int condition) {

@@ -1,6 +1,7 @@
 package io.starling.index.labels;
 
 import com.google.protobuf.ByteString;
+import io.starling.model.Ages;
 
 /** A filter in terms of one region's tags, shared by the queries that have it. */
 public final class LabelFilter {
@@ -14,13 +15,18 @@ public final class LabelFilter {
     public final boolean hasSpaceTag;
 
     public final boolean hasRanges;
+    /** As {@link Ages#lifeMicros}. No test of labels heeds it, so each query must. */
+    public final long lifeMicros;
+
     public final int hash;
     public final int number;
 
     final ByteString source;
     int users;
 
-    LabelFilter(int number, ByteString source, boolean hasSpaceTag, int[] required, int[] alternatives) {
+    LabelFilter(
+            int number, ByteString source, boolean hasSpaceTag, int[] required, int[] alternatives, long lifeMicros) {
+        this.lifeMicros = lifeMicros;
         this.number = number;
         this.source = source;
         this.hasSpaceTag = hasSpaceTag;
@@ -28,6 +34,10 @@ public final class LabelFilter {
         this.required = required;
         hasRanges = required.length > 0 && Condition.isRange(required[required.length - 1]);
         this.alternatives = alternatives;
+    }
+
+    public boolean heedsAges() {
+        return lifeMicros != Ages.ENDLESS;
     }
 
     /** The set may be {@link LabelTable#ABSENT}, which matches nothing. */

@@ -42,6 +42,7 @@ public final class Hits {
 
     private final Bits flooded = new Bits();
     private final IntArrayList floodedTickets = new IntArrayList();
+    private final IntArrayList woken = new IntArrayList(0);
 
     /** @param roomBytes what all the queries of the node may take */
     public Hits(Tickets tickets, long roomBytes) {
@@ -77,7 +78,7 @@ public final class Hits {
 
     /** It uses masks for branches, which would be mispredicted half the time. */
     public void chain() {
-        int mostAwake = Math.min(size + floodedTickets.size(), tickets.limit());
+        int mostAwake = Math.min(size + floodedTickets.size() + woken.size(), tickets.limit());
         if (awake.length <= mostAwake) {
             awake = new int[mostAwake + mostAwake / 2 + 1];
         }
@@ -87,6 +88,10 @@ public final class Hits {
         }
         Prefetch.keep(sum);
         int count = 0;
+        while (!woken.isEmpty()) {
+            awake[count] = woken.topInt();
+            count += tickets.swapNewest(woken.popInt(), END) >>> 31;
+        }
         for (int hit = 0; hit < size; hit++) {
             int ticket = Packed.low(hits[hit]);
             int before = tickets.swapNewest(ticket, hit);
@@ -150,6 +155,11 @@ public final class Hits {
 
     public void add(int change, int ticket) {
         reserve(1)[size++] = of(change) | ticket;
+    }
+
+    /** Gives a query a turn, with or without hits. */
+    public void wake(int ticket) {
+        woken.add(ticket);
     }
 
     public void flood(int ticket) {

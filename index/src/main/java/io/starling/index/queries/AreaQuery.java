@@ -7,6 +7,7 @@ import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Blocks;
+import io.starling.index.store.Deadlines;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
@@ -55,6 +56,13 @@ final class AreaQuery extends RegionQuery {
     private boolean countOnly;
     long since = NO_SNAPSHOT;
 
+    /** With {@code maxAgeSeconds} it does keep its members, each with the first snapshot at which it may be too old. */
+    @Nullable
+    Deadlines lives;
+
+    /** What the room has been charged for those. */
+    long chargedBytes;
+
     AreaQuery(QueryTable table, Query query, @Nullable Polygons polygons, LabelFilter filter, boolean moves) {
         this(
                 table,
@@ -76,6 +84,7 @@ final class AreaQuery extends RegionQuery {
         this.polygons = polygons;
         this.moves = moves;
         hasRing = ring.length > 0;
+        forgetLives();
         sampleOneIn = query.getSampleOneIn();
         table.areas.begin(row, ring);
         setFlags();
@@ -112,6 +121,14 @@ final class AreaQuery extends RegionQuery {
     void release() {
         super.release();
         table.rows.giveBack(sectorsBlock);
+    }
+
+    void forgetLives() {
+        lives = filter.heedsAges() ? new Deadlines() : null;
+    }
+
+    long livesBytes() {
+        return lives == null ? 0 : (long) Deadlines.BYTES * lives.size();
     }
 
     int members() {
@@ -156,6 +173,7 @@ final class AreaQuery extends RegionQuery {
         return 400L
                 + (long) Long.BYTES * Blocks.LONGS_PER_LINE * Blocks.lines(sectorsBlock)
                 + exclusionBytes()
+                + livesBytes()
                 + (polygons == null ? 0 : polygons.bytes())
                 + (unjudged == null ? 0 : unjudged.slots.bytes());
     }
@@ -170,7 +188,7 @@ final class AreaQuery extends RegionQuery {
         into.polygons = polygons;
         into.strip = strip;
         into.coreMeters = innerMeters;
-        into.ignoresMoves = !reportsMoves();
+        into.ignoresMoves = !reportsMoves() && lives == null;
         into.thresholds = table.filters.thresholds(filter);
     }
 
@@ -226,7 +244,7 @@ final class AreaQuery extends RegionQuery {
     }
 
     private boolean isPlain() {
-        return exclusions == null && sampleOneIn <= 1 && aheadSeconds == 0;
+        return exclusions == null && sampleOneIn <= 1 && aheadSeconds == 0 && !filter.heedsAges();
     }
 
     private void setFlags() {
@@ -244,13 +262,5 @@ final class AreaQuery extends RegionQuery {
         }
         Motion.project(place, motion, aheadSeconds, projection);
         return Sphere.meters(lonE7, latE7, cosLat, projection.lonE7(), projection.latE7());
-    }
-
-    private long judgedPlace(long place, long motion, Projection projection) {
-        if (aheadSeconds == 0) {
-            return place;
-        }
-        Motion.project(place, motion, aheadSeconds, projection);
-        return Place.of((int) Math.round(projection.lonE7()), (int) Math.round(projection.latE7()));
     }
 }

@@ -6,6 +6,7 @@ import io.starling.index.matching.Takers;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
+import io.starling.index.store.Deadlines;
 
 /** Keeps circles and areas current, by judging the old and the new state of each object that changed. */
 final class AreaUpkeep {
@@ -134,6 +135,10 @@ final class AreaUpkeep {
                 effortNanos = Math.max(effortNanos, settlement.effort.nanos());
             }
         }
+        if (query.lives != null && !dropAged(query, query.lives)) {
+            settlement.sendPutOff(query.row, before);
+            return false;
+        }
         if (writer.events() > 0 || (query.isCountOnly() && query.members() != before)) {
             if (unjudged != null) {
                 writer.unfinished(false);
@@ -141,6 +146,45 @@ final class AreaUpkeep {
             settlement.send(query.row, query.members(), 0);
         }
         return true;
+    }
+
+    /** Comes after the changes, which have all been judged at this snapshot. Returns false if that is too much to send. */
+    private boolean dropAged(AreaQuery query, Deadlines lives) {
+        lives.takeDue(settlement.snapshot, slot -> {
+            settlement.countHits(1);
+            if (!isAlive(query, lives, slot)) {
+                leave(query, slot);
+            }
+        });
+        errands.setAlarm(query.row);
+        return writer.bytes() <= settlement.changeBytes && !settlement.isOverlong(query.row);
+    }
+
+    /** For an object that is a member but for its age. Any report may change that, so it is held either way. */
+    private boolean isAlive(AreaQuery query, Deadlines lives, int slot) {
+        settlement.hold(slot);
+        boolean young = settlement.screening.isYoung(slot, query.filter.lifeMicros);
+        if (young) {
+            lives.setBy(slot, fleet.table.reported(slot) + query.filter.lifeMicros);
+        }
+        return young;
+    }
+
+    /** Takes and returns whether the object was and is a member, first without its age and then with it. */
+    private int withAges(AreaQuery query, Deadlines lives, int slot, int member) {
+        int was = lives.has(slot) ? WAS : 0;
+        if (member >= IS && query.admits(slot, fleet) && isAlive(query, lives, slot)) {
+            return was | IS;
+        }
+        lives.remove(slot);
+        return was;
+    }
+
+    private void leave(AreaQuery query, int slot) {
+        query.addMembers(-1);
+        if (!query.isCountOnly()) {
+            writer.left(slot);
+        }
     }
 
     /** Only what is beyond the usual counts, so no ordinary area is ever put off. */
@@ -158,6 +202,9 @@ final class AreaUpkeep {
     }
 
     void enter(AreaQuery query, int slot, long place, long motion) {
+        if (query.lives != null && !isAlive(query, query.lives, slot)) {
+            return;
+        }
         query.addMembers(1);
         if (query.reportsMoves()) {
             settlement.hold(slot);
@@ -187,16 +234,14 @@ final class AreaUpkeep {
                         motion,
                         settlement.projection,
                         settlement.effort);
+        member = query.lives == null ? member : withAges(query, query.lives, slot, member);
         if (member == 0 || (member == (WAS | IS) && !query.reportsMoves()) || !query.admits(slot, fleet)) {
             return;
         }
         if (member == IS) {
             enter(query, slot, place, motion);
         } else if (member == WAS) {
-            query.addMembers(-1);
-            if (!query.isCountOnly()) {
-                writer.left(slot);
-            }
+            leave(query, slot);
         } else {
             settlement.hold(slot);
             writer.moved(slot, query.memberMeters(place, motion, settlement.projection));

@@ -90,6 +90,16 @@ final class Errands {
         }
     }
 
+    /** As {@link Alarms#set}, at the end of a turn. */
+    void setAlarm(int row) {
+        RegionQuery query = settlement.table.at(row);
+        if (settlement.isShared()) {
+            deferred.add(() -> plans.alarms.set(query, settlement.snapshot));
+        } else {
+            plans.alarms.set(query, settlement.snapshot);
+        }
+    }
+
     void charge(int row, long nanos) {
         chargedNanos += nanos;
         if (rows.charge(row, nanos, settlement.snapshot)) {

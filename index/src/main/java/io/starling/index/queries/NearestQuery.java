@@ -4,6 +4,7 @@ import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.store.Hashes;
 import io.starling.model.geo.Place;
+import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Trig;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class NearestQuery extends RegionQuery {
     @Nullable
     RoadRuler road;
 
+    /** Only the objects that count as being in it match. */
+    @Nullable
+    Polygons area;
+
     NearestQuery(
             QueryTable table,
             LabelFilter filter,
@@ -35,6 +40,17 @@ final class NearestQuery extends RegionQuery {
         this.maxMeters = maxMeters;
         wanted = wanted(k);
         table.rows.set(row, QueryRows.CHOOSY, exclusions != null);
+        table.rows.set(row, QueryRows.AGED, filter.heedsAges());
+    }
+
+    void confineTo(Polygons polygons) {
+        area = polygons;
+        table.rows.set(row, QueryRows.CONFINED, true);
+    }
+
+    /** Whether {@link Screening} may turn any object away. */
+    boolean screens() {
+        return exclusions != null || area != null || filter.heedsAges();
     }
 
     static int wanted(int k) {
@@ -86,6 +102,8 @@ final class NearestQuery extends RegionQuery {
                 && includes == other.includes
                 && exclusions == null
                 && other.exclusions == null
+                && area == null
+                && other.area == null
                 && road == null
                 && other.road == null;
     }
@@ -105,9 +123,10 @@ final class NearestQuery extends RegionQuery {
         into.meters = listedMeters;
         into.aheadSeconds = aheadSeconds;
         into.area = false;
-        into.polygons = null;
+        into.polygons = area;
         into.strip = Zone.NO_STRIP;
-        into.coreMeters = listedMeters;
+        // A candidate may move to a leaf outside the area, which has no cover. So its old leaf must have the hit.
+        into.coreMeters = area == null ? listedMeters : 0;
     }
 
     @Override
@@ -122,7 +141,11 @@ final class NearestQuery extends RegionQuery {
 
     @Override
     public long bytes() {
-        return 300L + (long) Long.BYTES * room() + exclusionBytes() + (road == null ? 0 : road.bytes());
+        return 300L
+                + (long) Long.BYTES * room()
+                + exclusionBytes()
+                + (road == null ? 0 : road.bytes())
+                + (area == null ? 0 : area.bytes());
     }
 
     private static int room(int k) {

@@ -38,8 +38,8 @@ final class NearestSearch {
         this.errands = errands;
         fleet = settlement.fleet;
         ranking = settlement.ranking;
-        leaves = new NearestLeaves(cells);
-        shortlist = new Shortlist(fleet, leaves.centre);
+        leaves = new NearestLeaves(cells, settlement.effort);
+        shortlist = new Shortlist(fleet, leaves.centre, settlement.screening);
     }
 
     /** Replaces the query's candidates. Returns false if its grids are not filled yet, or its tree is not grown. */
@@ -58,12 +58,14 @@ final class NearestSearch {
         for (int rank = 0; rank < ranking.size(query.row); rank++) {
             settlement.hold(ranking.slot(query.row, rank));
         }
+        settlement.table.rows.set(query.row, QueryRows.UNARMED, query.filter.heedsAges());
         return true;
     }
 
     /** Returns false if it gave up because the query can now have a better plan. */
     private boolean run(NearestQuery query) {
         settlement.budget.spend(Settlement.SEARCH_NANOS);
+        leaves.confine(query.area);
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
         met = met.length < query.plan.length ? new int[query.plan.length] : met;
         Arrays.fill(met, 0, query.plan.length, 0);
@@ -118,7 +120,7 @@ final class NearestSearch {
             int set = fleet.table.labels(slot);
             settlement.budget.spend(Settlement.OBJECT_NANOS);
             if (query.isExact() || query.filter.accepts(set, fleet.labels)) {
-                if (!query.excludes(slot, fleet.ids)) {
+                if (settlement.screening.admits(query, slot)) {
                     slots.add(slot);
                     taken++;
                 }

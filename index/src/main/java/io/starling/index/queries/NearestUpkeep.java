@@ -53,7 +53,8 @@ final class NearestUpkeep {
         int count = takeChanges(ticket, hits, HITS_PER_CANDIDATE * ranking.room(row));
         boolean flooded = count < 0 || hits.isFlooded(ticket);
         boolean leaving = rows.is(row, QueryRows.LEAVING);
-        if (count == 1 && !flooded && !leaving) {
+        boolean aged = rows.is(row, QueryRows.UNARMED) && !flooded && dropAged(row);
+        if (count == 1 && !flooded && !leaving && !aged) {
             rerankOne(row, changes[0]);
         } else if (!flooded) {
             rerankAll(row, count);
@@ -61,6 +62,7 @@ final class NearestUpkeep {
         boolean known = !flooded && !ranking.isShort(row);
         if (leaving) {
             roster.clear();
+            rearm(row);
             return known;
         }
         if (ranking.mayHaveMissed(row) || (!known && !refill(row))) {
@@ -78,7 +80,8 @@ final class NearestUpkeep {
             settlement.sendPutOff(row, members);
             return false;
         }
-        if (count > 1 || !known) {
+        rearm(row);
+        if (count > 1 || !known || aged) {
             roster.write(row);
         }
         if (writer.events() > 0) {
@@ -98,6 +101,32 @@ final class NearestUpkeep {
     private boolean mayRelist() {
         settlement.budget.spend(Settlement.SEARCH_NANOS);
         return !settlement.budget.isSpent();
+    }
+
+    /** Takes out the candidates that have got too old, and returns whether there were any. */
+    private boolean dropAged(int row) {
+        int before = ranking.size(row);
+        int k = ranking.k(row);
+        settlement.countHits(before / 4);
+        for (int rank = before - 1; rank >= 0; rank--) {
+            int slot = ranking.slot(row, rank);
+            if (!settlement.screening.isYoung(slot, table.filter(row).lifeMicros)) {
+                ranking.remove(row, rank);
+                if (rank < k) {
+                    roster.quit(slot);
+                    if (ranking.size(row) >= k) {
+                        roster.join(ranking.slot(row, k - 1));
+                    }
+                }
+            }
+        }
+        return ranking.size(row) < before;
+    }
+
+    private void rearm(int row) {
+        if (rows.is(row, QueryRows.UNARMED)) {
+            errands.setAlarm(row);
+        }
     }
 
     /** Returns their number, or -1 if that is over the most. */
@@ -184,7 +213,7 @@ final class NearestUpkeep {
         int rank = ranking.find(row, slot);
         boolean unmoved = staysPut(row, change);
         if (rank == Ranking.NONE) {
-            return !unmoved || mayMatchOtherwise(row, change);
+            return !unmoved || mayMatchOtherwise(row, change) || rows.is(row, QueryRows.AGED);
         }
         boolean stays = unmoved && matches(row, change);
         if (stays) {
@@ -243,7 +272,9 @@ final class NearestUpkeep {
     }
 
     private boolean matches(int row, int change) {
-        return !mayMatchOtherwise(row, change) || table.filter(row).accepts(log.labels(change), fleet.labels);
+        return (!mayMatchOtherwise(row, change) || table.filter(row).accepts(log.labels(change), fleet.labels))
+                && (!rows.is(row, QueryRows.AGED | QueryRows.CONFINED)
+                        || settlement.screening.admitsChanged(row, log.slot(change)));
     }
 
     private boolean staysPut(int row, int change) {

@@ -41,6 +41,7 @@ final class QueryGrids {
     final Tickets tickets = new Tickets();
     final Hits nearestHits;
     final Hits areaHits;
+    final Alarms alarms;
 
     private final Settlement settlement;
     private final QueryTable table;
@@ -87,6 +88,7 @@ final class QueryGrids {
         this.settlement = settlement;
         this.table = table;
         RegionObjects fleet = settlement.fleet;
+        alarms = new Alarms(table, fleet.table, room);
         cells = new Cells(fleet.ids, table.rows, room);
         listings = new Listings(
                 cells, room, (ticket, zone) -> table.at(tickets.row(ticket)).describe(zone));
@@ -156,6 +158,7 @@ final class QueryGrids {
                 settlement.fleet.log.fetchTags(labelFetcher);
             }
         }
+        alarms.ring(settlement.snapshot, nearestHits, areaHits);
         if (newPeriod || grids.isReviewing()) {
             grids.review(settlement.snapshot);
         }

@@ -41,6 +41,15 @@ final class QueryRows extends Slab {
     /** Its filter has ranges, or its members have some of the {@link Includes}. */
     static final int VALUES = 256;
 
+    /** It is a nearest query with {@code maxAgeSeconds}. */
+    static final int AGED = BY_RING;
+
+    /** It is such a one, and its {@link Alarms alarm} has rung or may be too late. */
+    static final int UNARMED = BY_RADIUS;
+
+    /** It is a nearest query with an area. */
+    static final int CONFINED = BY_SECTORS;
+
     static final int HEAD_WORDS = 3;
 
     private static final int TAG = 0;

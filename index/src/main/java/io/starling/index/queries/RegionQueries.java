@@ -155,6 +155,10 @@ public final class RegionQueries {
         table.freeHandle(handle);
     }
 
+    public void confine(int handle, Polygons area) {
+        ((NearestQuery) table.of(handle)).confineTo(area);
+    }
+
     public void countOnly(int handle) {
         ((AreaQuery) table.of(handle)).countOnly();
     }
@@ -296,7 +300,7 @@ public final class RegionQueries {
                 return null;
             }
             settlement.budget.spend((long) Settlement.CORNER_NANOS * area.prepare());
-            return new Start(area, othersWait, pasts.since(area.since, settlement.budget));
+            return new Start(area, othersWait, area.lives == null ? pasts.since(area.since, settlement.budget) : null);
         }
         var near = (NearestQuery) query;
         if (near.road != null && !trees.owns(queue) && trees.add(near)) {
@@ -356,6 +360,7 @@ public final class RegionQueries {
 
     private void goLive(RegionQuery query) {
         query.live = true;
+        plans.alarms.set(query, settlement.snapshot);
         table.rows.set(query.row, QueryRows.LEAVING, false);
     }
 
@@ -370,6 +375,7 @@ public final class RegionQueries {
             long before = settlement.workedNanos();
             long left = settlement.budget.nanosLeft();
             own.areaSearch.gatherPiece(query, Objects.requireNonNull(query.unjudged()));
+            plans.alarms.set(query, settlement.snapshot);
             noteIfGathering(query);
             own.endStep(query, before, left, sink);
         }
@@ -428,6 +434,7 @@ public final class RegionQueries {
         }
         plans.unlist(query);
         sleepers.remove(query.number);
+        plans.alarms.cancel(query);
         table.rows.set(query.row, QueryRows.LEAVING, false);
         query.live = false;
     }

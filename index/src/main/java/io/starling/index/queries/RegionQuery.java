@@ -4,9 +4,11 @@ import io.starling.index.cells.Grid;
 import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.IdTable;
+import io.starling.index.objects.Motion;
 import io.starling.index.store.Blocks;
 import io.starling.model.Includes;
 import io.starling.model.geo.Place;
+import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -142,6 +144,15 @@ public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
 
     final double metersTo(long place) {
         return Sphere.meters(lonE7, latE7, cosLat, Place.lon(place), Place.lat(place));
+    }
+
+    /** Where polygons take an object to be. */
+    final long judgedPlace(long place, long motion, Projection projection) {
+        if (aheadSeconds == 0) {
+            return place;
+        }
+        Motion.project(place, motion, aheadSeconds, projection);
+        return Place.of((int) Math.round(projection.lonE7()), (int) Math.round(projection.latE7()));
     }
 
     final boolean excludes(int slot, IdTable ids) {

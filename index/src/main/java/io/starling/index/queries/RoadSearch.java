@@ -49,7 +49,7 @@ final class RoadSearch {
         this.errands = errands;
         fleet = settlement.fleet;
         ranking = settlement.ranking;
-        leaves = new NearestLeaves(cells);
+        leaves = new NearestLeaves(cells, settlement.effort);
     }
 
     /** Replaces the candidates of a query that has a plan. If it returns false it must be run again, and the tree stays. */
@@ -58,6 +58,7 @@ final class RoadSearch {
         ranking.aim(query);
         hasBetterPlan = false;
         lastSlot = Ranking.NONE;
+        leaves.confine(query.area);
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
         leaves.start(query.plan, 0, Centre.chord(query.limitMeters));
         ruler.radiusMeters = query.limitMeters;
@@ -136,7 +137,7 @@ final class RoadSearch {
             if (!query.isExact() && !query.filter.accepts(set, fleet.labels)) {
                 mismatches++;
                 mismatchedSet = set;
-            } else if (!query.excludes(slot, fleet.ids)) {
+            } else if (settlement.screening.admits(query, slot)) {
                 slots.add(slot);
                 snaps.add(UNSNAPPED);
             }

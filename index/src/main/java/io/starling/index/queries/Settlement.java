@@ -29,7 +29,7 @@ final class Settlement {
     final QueryTable table;
     /**
      * The slots of whose next change some query must hear, even if the object only leaves a cell or stays where it is. Those
-     * are the candidates of nearest queries, and the members of areas that report moves. A change takes its slot out, and a
+     * are the candidates of nearest queries, the members of areas that report moves, and what {@link Screening} adds. A change takes its slot out, and a
      * query that still cares adds it again.
      */
     final Bits held;
@@ -41,6 +41,7 @@ final class Settlement {
     final Takers takers = new Takers();
     final Ranking ranking;
     final ChangeWriter writer;
+    final Screening screening;
     final Projection projection = new Projection();
     final Effort effort = new Effort();
 
@@ -75,6 +76,7 @@ final class Settlement {
         this.table = table;
         ranking = new Ranking(table.rows, fleet, table::at);
         writer = new ChangeWriter(fleet, ranking);
+        screening = new Screening(this, table, fleet);
     }
 
     Settlement forAnotherDesk() {

@@ -16,6 +16,7 @@ final class Shortlist {
     private final LabelFetcher labelFetcher;
     private final ObjectTable table;
     private final Centre centre;
+    private final Screening screening;
     private final Track track = new Track();
     private final IntArrayList unchecked = new IntArrayList();
 
@@ -36,7 +37,8 @@ final class Shortlist {
 
     private int mismatchedSet;
 
-    Shortlist(RegionObjects fleet, Centre centre) {
+    Shortlist(RegionObjects fleet, Centre centre, Screening screening) {
+        this.screening = screening;
         this.fleet = fleet;
         labelFetcher = new LabelFetcher(fleet.labels);
         this.centre = centre;
@@ -74,8 +76,8 @@ final class Shortlist {
         }
         int near = size - from;
         int mismatches = query.isExact() || near == 0 ? 0 : (int) ((long) count * dropMismatches(from) / near);
-        if (query.exclusions != null) {
-            dropExcluded(from);
+        if (query.screens()) {
+            dropScreened(from);
         }
         if (size > from && size >= query.wanted) {
             narrow();
@@ -146,16 +148,17 @@ final class Shortlist {
         return before - size;
     }
 
-    private void dropExcluded(int from) {
+    private void dropScreened(int from) {
         unchecked.clear();
         for (int i = from; i < size; i++) {
             unchecked.add(Packed.low(entries[i]));
         }
-        fleet.ids.fetch(unchecked.elements(), unchecked.size());
+        fleet.ids.fetch(unchecked.elements(), query.exclusions == null ? 0 : unchecked.size());
+        table.fetch(unchecked.elements(), query.filter.heedsAges() ? unchecked.size() : 0);
         int before = size;
         size = from;
         for (int i = from; i < before; i++) {
-            if (!query.excludes(Packed.low(entries[i]), fleet.ids)) {
+            if (screening.admits(query, Packed.low(entries[i]))) {
                 entries[size++] = entries[i];
             }
         }

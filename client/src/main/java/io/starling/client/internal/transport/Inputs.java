@@ -30,7 +30,8 @@ public final class Inputs {
                 + filter.getAnyCount()
                 + filter.getNoneCount()
                 + 2L * filter.getWhereCount();
-        for (Polygon polygon : query.getWithin().getPolygonsList()) {
+        for (Polygon polygon :
+                (query.hasNearest() ? query.getNearest().getWithin() : query.getWithin()).getPolygonsList()) {
             entries += 1 + 2L * polygon.getRingsCount();
         }
         if (entries > MOST_ENTRIES) {

@@ -80,7 +80,7 @@ public final class Install {
      * Appends it.
      *
      * @param query a {@code starling.v1.Query}. A nearest one lacks its place, and one with polygons its shape.
-     * @param polygons empty, or the region's piece of a large area, from {@code Polygons.toBytes}
+     * @param polygons empty, the region's piece of a large area, or a nearest query's area, from {@code Polygons.toBytes}
      */
     public void write(SessionBuffer to, ByteString query, ByteString polygons) {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());

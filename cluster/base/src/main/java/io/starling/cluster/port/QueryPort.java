@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** A gateway's way to the regions. */
 public interface QueryPort {
-    /** Throws {@link BadInput} if a valid query names a map that there is not. So does {@link #query}. */
+    /** Throws {@link BadInput} if a valid query names a map that there is not, or needs a later level. So does {@link #query}. */
     default void check(Query query) {}
 
     /** Answers a valid query once. */

@@ -140,6 +140,10 @@ public final class RowWriter {
                     .addAllAll(new TreeSet<>(mark.getCondition().getAllList()))
                     .addAllAny(new TreeSet<>(mark.getCondition().getAnyList()))
                     .addAllNone(new TreeSet<>(mark.getCondition().getNoneList()));
+            if (mark.getCondition().hasMaxAgeSeconds()) {
+                sorted.getConditionBuilder()
+                        .setMaxAgeSeconds(mark.getCondition().getMaxAgeSeconds() + 0.0);
+            }
         }
         return sorted.build();
     }

@@ -52,6 +52,11 @@ public final class QueryActors implements QueryPort {
     }
 
     @Override
+    public void check(Query query) {
+        first().check(query);
+    }
+
+    @Override
     public void query(Query query, Reply<Answers> reply) {
         forOneShots(1).query(query, reply);
     }

@@ -54,9 +54,13 @@ final class RunningPart {
         Query.Builder query = parse(install, bytes);
         if (query.hasNearest()) {
             query.getNearestBuilder().setLon(Degrees.fromE7(install.lonE7)).setLat(Degrees.fromE7(install.latE7));
-            return map == null
+            int handle = map == null
                     ? index.watch(query.build(), install.reachMeters, true, tag)
                     : index.watch(query.build(), map, install.reachMeters, tag);
+            if (query.getNearest().hasWithin()) {
+                index.confine(handle, Polygons.fromBytes(install.polygons(bytes)));
+            }
+            return handle;
         }
         int handle = install.polygons(bytes).isEmpty()
                 ? index.watch(query.build(), Double.POSITIVE_INFINITY, install.moves, tag)

@@ -25,7 +25,7 @@ public final class QueryReader {
     private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters", "road");
     private static final FieldNames ROAD = new FieldNames("map", "by", "max");
     private static final FieldNames CIRCLE = new FieldNames("lon", "lat", "meters");
-    private static final FieldNames FILTER = new FieldNames("all", "any", "none", "where");
+    private static final FieldNames FILTER = new FieldNames("all", "any", "none", "where", "maxAgeSeconds");
     private static final FieldNames RANGE = new FieldNames("min", "max");
 
     private QueryReader() {}
@@ -67,6 +67,7 @@ public final class QueryReader {
             switch (name) {
                 case "all" -> filter.addAllAll(in.texts(Limits.FILTER_TAGS));
                 case "any" -> filter.addAllAny(in.texts(Limits.FILTER_TAGS));
+                case "maxAgeSeconds" -> filter.setMaxAgeSeconds(in.number());
                 case "none" -> filter.addAllNone(in.texts(Limits.FILTER_TAGS));
                 default -> in.map(Limits.RANGES, field -> filter.addWhere(range(in, field)));
             }
@@ -86,8 +87,15 @@ public final class QueryReader {
     }
 
     private static void shape(JsonInput in, String name, Query.Builder query) throws IOException {
-        if (query.getShapeCase() != Query.ShapeCase.SHAPE_NOT_SET) {
-            throw in.bad("is a second shape; a query has one of nearest, circle, within and ids");
+        if (name.equals("within") && query.hasNearest()) {
+            query.getNearestBuilder().setWithin(GeoJsonReader.read(in));
+            return;
+        } else if (name.equals("nearest") && query.hasWithin()) {
+            query.setNearest(nearest(in).toBuilder().setWithin(query.getWithin()));
+            return;
+        } else if (query.getShapeCase() != Query.ShapeCase.SHAPE_NOT_SET) {
+            throw in.bad(
+                    "is a second shape; a query has one of nearest, circle, within and ids, or nearest with within");
         }
         switch (name) {
             case "nearest" -> query.setNearest(nearest(in));

@@ -9,6 +9,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowResult;
 import io.starling.cluster.rows.RowRule;
+import io.starling.model.Ages;
 import io.starling.model.FieldRules;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -92,6 +93,7 @@ final class MarkEffects {
         var labels = new LabelDraft(table.labels(found));
         Filter condition = mark.getCondition();
         boolean matches = labels.matches(condition)
+                && (!condition.hasMaxAgeSeconds() || (present && isYoung(table, found, condition)))
                 && (condition.getWhereCount() == 0
                         || new Ranges(condition).holdFor(table.fields.read(found, new FieldSet())));
         Reason obstacle = obstacle(row, mark, labels, present, matches);
@@ -213,6 +215,10 @@ final class MarkEffects {
         return held
                 ? labels.renew(names, 0) < expiry(row, table.markClock.timeAt(tried))
                 : table.markExpiry.recent.mayHave(found, mark, tried);
+    }
+
+    private static boolean isYoung(Table table, int slot, Filter condition) {
+        return Ages.allow(condition, ObjectRecord.taken(table.pages.chunk(slot), table.pages.at(slot)), table.snapshot);
     }
 
     private static List<String> renewed(Mark mark, LabelDraft labels) {

@@ -7,6 +7,7 @@ import io.starling.cluster.timeline.Spot;
 import io.starling.cluster.timeline.Spots;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
+import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
 import java.util.List;
 import java.util.Set;
@@ -35,14 +36,13 @@ public record Extent(
             Set<String> ids = Set.copyOf(search.byIds.getIds().getValuesList());
             return new Extent(Box.GLOBE, spot -> ids.contains(spot.id), ids);
         } else if (search.footprint instanceof Footprint.Area area) {
-            return new Extent(
-                    around(area.polygons().boxes(), search.travelMeters()),
-                    spot -> area.touches(boxOf(spot.lonE7, spot.latE7), 0),
-                    null);
+            return area(area.polygons(), search);
         } else if (search.footprint instanceof Footprint.Disc disc) {
             return disc(disc.lonE7(), disc.latE7(), disc.meters() + search.travelMeters());
         } else if (search.isNearest()) {
-            return disc(plan.lonE7, plan.latE7, Math.min(search.limitMeters, farthestMeters) + search.travelMeters());
+            double meters = Math.min(search.limitMeters, farthestMeters) + search.travelMeters();
+            Extent near = disc(plan.lonE7, plan.latE7, meters);
+            return search.confines == null ? near : near.within(area(search.confines, search));
         }
         return EVERYWHERE;
     }
@@ -70,6 +70,9 @@ public record Extent(
             case NEAREST -> {
                 Nearest nearest = query.getNearest();
                 known.getNearestBuilder().setK(nearest.getK());
+                if (nearest.hasWithin()) {
+                    known.getNearestBuilder().setWithin(nearest.getWithin());
+                }
                 if (nearest.hasMaxMeters()) {
                     known.getNearestBuilder().setMaxMeters(nearest.getMaxMeters());
                 }
@@ -91,6 +94,17 @@ public record Extent(
     @Override
     public boolean holds(Spot spot) {
         return test.test(spot);
+    }
+
+    private Extent within(Extent area) {
+        return new Extent(bounds.contains(area.bounds) ? area.bounds : bounds, test.and(area.test), null);
+    }
+
+    private static Extent area(Polygons polygons, Search search) {
+        return new Extent(
+                around(polygons.boxes(), search.travelMeters()),
+                spot -> polygons.touches(boxOf(spot.lonE7, spot.latE7), search.aheadSeconds),
+                null);
     }
 
     private static Extent disc(int lonE7, int latE7, double exactMeters) {

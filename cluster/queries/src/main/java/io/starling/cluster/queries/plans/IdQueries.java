@@ -9,15 +9,20 @@ import io.starling.api.v1.Query;
 import io.starling.cluster.follows.Followed;
 import io.starling.cluster.follows.Follows;
 import io.starling.cluster.timeline.Reported;
+import io.starling.index.store.Deadlines;
+import io.starling.model.Ages;
 import io.starling.model.Includes;
 import io.starling.model.Ranges;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -43,6 +48,12 @@ final class IdQueries {
     /** Those that may have something to say at the next snapshot. */
     private Set<IdQuery> due = new LinkedHashSet<>();
 
+    /** Those with {@code maxAgeSeconds}, by when a member may first be too old. */
+    private final TreeSet<IdQuery> alarms = new TreeSet<>(
+            Comparator.comparingLong((IdQuery query) -> query.alarm).thenComparingLong(query -> query.serial));
+
+    private long opened;
+
     /** One reader's query. */
     final class IdQuery implements Followed.Listener {
         private final Plan plan;
@@ -51,8 +62,17 @@ final class IdQueries {
         private final Ranges ranges;
         private final int includes;
         private final long floor;
+        private final long serial = ++opened;
         private final List<Followed> objects = new ArrayList<>();
         private final Change.Builder change = Change.newBuilder();
+
+        /** With {@code maxAgeSeconds}: each object that has been sighted since the last snapshot, as it was before. */
+        private final Map<Followed, Optional<Member>> sighted = new LinkedHashMap<>(0);
+
+        /** The snapshot at which it last judged ages, and the first at which it must do so again. */
+        private long judged;
+
+        private long alarm = Deadlines.NEVER;
 
         private IdQuery(Plan plan, Query query, long floor) {
             this.plan = plan;
@@ -73,18 +93,47 @@ final class IdQueries {
             due.add(this);
             Member after = object.member();
             charge(bytesOf(after) - bytesOf(before));
-            if (!plan.isLive()) {
-                return;
+            if (plan.isLive() && filter.hasMaxAgeSeconds()) {
+                sighted.putIfAbsent(object, Optional.ofNullable(before));
+            } else if (plan.isLive()) {
+                note(before, after, judged);
             }
-            if (after != null && accepts(after)) {
+        }
+
+        /** An object's age changes without a sighting, so all are judged when the first member may be too old. */
+        private void judgeAges(long snapshot) {
+            boolean rings = snapshot >= alarm;
+            for (Followed object : rings ? objects : sighted.keySet()) {
+                Member now = object.member();
+                note(sighted.getOrDefault(object, Optional.ofNullable(now)).orElse(null), now, snapshot);
+            }
+            setAlarm(rings, snapshot);
+        }
+
+        private void setAlarm(boolean afresh, long snapshot) {
+            alarms.remove(this);
+            alarm = afresh ? Deadlines.NEVER : alarm;
+            for (Followed object : afresh ? objects : sighted.keySet()) {
+                Member member = object.member();
+                if (member != null && accepts(member, snapshot)) {
+                    alarm = Math.min(alarm, member.getReported() + Ages.lifeMicros(filter));
+                }
+            }
+            alarms.add(this);
+            judged = snapshot;
+            sighted.clear();
+        }
+
+        private void note(@Nullable Member before, @Nullable Member after, long snapshot) {
+            if (after != null && accepts(after, snapshot)) {
                 Member.Builder shown = Includes.only(includes, after);
-                if (before == null || !accepts(before)) {
+                if (before == null || !accepts(before, judged)) {
                     change.addEntered(shown);
                 } else if (before.getSeq() != after.getSeq()
                         || !shown.build().equals(Includes.only(includes, before).build())) {
                     change.addMoved(shown.clearId());
                 }
-            } else if (before != null && accepts(before)) {
+            } else if (before != null && accepts(before, judged)) {
                 change.addLeft(before.getKey());
             }
         }
@@ -101,6 +150,9 @@ final class IdQueries {
 
         /** Returns false if it must be asked again at the next snapshot, whatever happens. */
         private boolean publish(long snapshot) {
+            if (plan.isLive() && filter.hasMaxAgeSeconds()) {
+                judgeAges(snapshot);
+            }
             if (plan.isLive() ? !hasChanged() : !objects.stream().allMatch(Followed::isKnown)) {
                 return true;
             }
@@ -124,9 +176,12 @@ final class IdQueries {
             change.setReset(true);
             for (Followed object : objects) {
                 Member member = object.member();
-                if (member != null && accepts(member)) {
+                if (member != null && accepts(member, snapshot)) {
                     change.addEntered(Includes.only(includes, member));
                 }
+            }
+            if (filter.hasMaxAgeSeconds()) {
+                setAlarm(true, snapshot);
             }
             ChangeBuffer packed = takeChange(snapshot);
             plan.onCatchingUp(snapshot, packed.array(), 0, packed.size(), false);
@@ -156,10 +211,11 @@ final class IdQueries {
             }
         }
 
-        private boolean accepts(Member member) {
+        private boolean accepts(Member member, long snapshot) {
             Predicate<String> has = label -> member.getTagsList().contains(label)
                     || member.getMarksList().contains(label);
             return !excluded.contains(member.getId())
+                    && Ages.allow(filter, member.getReported(), snapshot)
                     && (ranges.isEmpty() || ranges.holdFor(FieldSet.of(member.getFields())))
                     && filter.getAllList().stream().allMatch(has)
                     && filter.getNoneList().stream().noneMatch(has)
@@ -178,11 +234,11 @@ final class IdQueries {
 
     /** The reader gets the result at the floor or a later snapshot. */
     void open(Plan plan, Query query, long floor) {
-        IdQuery opened = new IdQuery(plan, query, floor);
-        plan.byIds = opened;
+        IdQuery started = new IdQuery(plan, query, floor);
+        plan.byIds = started;
         plan.enter(Plan.State.WAITING);
         plan.enter(Plan.State.STARTING);
-        due.add(opened);
+        due.add(started);
     }
 
     void close(Plan plan) {
@@ -195,6 +251,7 @@ final class IdQueries {
             query.objects.forEach(object -> follows.drop(object, query));
             query.charge(-plan.chargedBytes);
             due.remove(query);
+            alarms.remove(query);
             plan.byIds = null;
             plan.enter(Plan.State.IDLE);
         }
@@ -225,6 +282,9 @@ final class IdQueries {
         refused.clear();
         follows.publish(snapshot -> {
             published.add(snapshot);
+            while (!alarms.isEmpty() && alarms.first().alarm <= snapshot) {
+                due.add(alarms.pollFirst());
+            }
             Set<IdQuery> queries = due;
             due = new LinkedHashSet<>();
             queries.stream().filter(query -> !query.publish(snapshot)).forEach(due::add);

@@ -100,7 +100,7 @@ final class Parts {
     void send(int part) {
         Polygons area = table.plan(part).search.largeArea;
         if (area == null) {
-            install(part, ByteString.EMPTY);
+            install(part, table.plan(part).search.confinesBytes);
         } else {
             cutter.cut(part, area);
         }

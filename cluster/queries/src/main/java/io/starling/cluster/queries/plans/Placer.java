@@ -185,7 +185,9 @@ final class Placer {
         }
         List<Twins> boxes = home != null && insideMeters >= plan.idealMeters
                 ? List.of(home)
-                : plan.idealMeters == Double.POSITIVE_INFINITY ? map.tileGlobe() : map.tile(plan.boxesNeeded());
+                : plan.idealMeters == Double.POSITIVE_INFINITY && plan.search.confines == null
+                        ? map.tileGlobe()
+                        : map.tile(plan.boxesNeeded());
         plan.reachMeters = plan.idealMeters;
         plan.wastefulChanges = 0;
         plan.clearMeters =
@@ -232,10 +234,11 @@ final class Placer {
         }
     }
 
-    /** A part that resumes counts only the difference, so an area that counts always starts over. */
+    /** A part that resumes counts only the difference, so an area that counts always starts over. No region remembers ages. */
     private void startArea(Plan plan) {
         boolean resumes = plan.exactAt != 0
                 && !plan.search.counts
+                && !plan.search.heedsAges
                 && timeline.lagNanos(plan.exactAt, env.nanos()) < LONGEST_RESUME_NANOS;
         for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
             if (!resumes) {

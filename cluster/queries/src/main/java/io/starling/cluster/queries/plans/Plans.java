@@ -35,7 +35,7 @@ public final class Plans implements Hosts.Listener {
     private record Notice(long part, PartialEntries.Kind kind, double load) {}
 
     /** Any thread may use it. */
-    public final Searches searches = new Searches();
+    public final Searches searches;
 
     private final Env env;
     private final Hosts hosts;
@@ -55,6 +55,7 @@ public final class Plans implements Hosts.Listener {
 
     public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline, Commons commons) {
         this.env = env;
+        searches = new Searches(env.level());
         this.hosts = hosts;
         this.timeline = timeline;
         reach = new Reach(commons);

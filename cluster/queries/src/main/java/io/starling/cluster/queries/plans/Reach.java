@@ -314,6 +314,7 @@ final class Reach {
         long cell = (long) (plan.lonE7 >> shift) << 32 ^ (plan.latE7 >> shift) << 8 ^ shift;
         long kind = (long) search.filter.hashCode() << 32
                 ^ Double.hashCode(search.limitMeters)
+                ^ search.confinesBytes.hashCode()
                 ^ Integer.numberOfLeadingZeros(search.k);
         return HashCommon.murmurHash3(HashCommon.murmurHash3(cell) + kind);
     }

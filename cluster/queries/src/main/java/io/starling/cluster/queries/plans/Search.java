@@ -52,6 +52,14 @@ public final class Search {
 
     final @Nullable Polygons largeArea;
 
+    /** The area to which a nearest query is confined, and the same as hosts get it. */
+    final @Nullable Polygons confines;
+
+    final ByteString confinesBytes;
+
+    /** Its filter has {@code maxAgeSeconds}. */
+    final boolean heedsAges;
+
     /** The whole query, if it is one by id. That has no parts. */
     final @Nullable Query byIds;
 
@@ -79,6 +87,10 @@ public final class Search {
         this.moves = moves;
         space = SpacePrefix.spaceOf(query.getFilter());
         counts = query.getCount();
+        heedsAges = query.getFilter().hasMaxAgeSeconds();
+        confines =
+                query.getNearest().hasWithin() ? Polygons.of(query.getNearest().getWithin()) : null;
+        confinesBytes = confines == null ? ByteString.EMPTY : confines.toBytes();
         byRoad = query.getNearest().hasRoad();
         isPlain = Extent.isPlain(query);
         byIds = query.hasIds() ? query : null;
@@ -101,6 +113,7 @@ public final class Search {
         heapBytes = SEARCH_BYTES
                 + encoded.size()
                 + filter.size()
+                + 2L * confinesBytes.size()
                 + (long) FOLLOWED_BYTES * query.getIds().getValuesCount()
                 + (polygons == null ? 0 : polygons.bytes());
     }
@@ -147,9 +160,13 @@ public final class Search {
     /** The test of which boxes a query with this search needs. Only a nearest one has a place and a reach. */
     Predicate<Box> boxesNeeded(int lonE7, int latE7, double reachMeters) {
         Footprint shape = footprint;
-        return shape == null
-                ? new Surroundings(lonE7, latE7, Math.min(limitMeters, reachMeters) + travelMeters())
-                : box -> shape.touches(box, 0);
+        if (shape != null) {
+            return box -> shape.touches(box, 0);
+        }
+        var near = new Surroundings(lonE7, latE7, Math.min(limitMeters, reachMeters) + travelMeters());
+        Polygons area = confines;
+        // Every plan has a part at its centre, and so at least one.
+        return area == null ? near : near.and(box -> box.contains(lonE7, latE7) || area.touches(box, aheadSeconds));
     }
 
     private static int[][] neededTags(Filter filter) {
