@@ -170,7 +170,7 @@ public final class ClientOptions {
 
     /**
      * Fixes the number of threads that keep standing queries. Several also turn on {@link #concurrentListeners}. By default the
-     * client starts with one, and takes another whenever one nears full, up to half of the cores.
+     * client takes one for every 64,000 queries, and another whenever one nears full, up to half of the cores.
      */
     public ClientOptions watchThreads(int watchThreads) {
         require(watchThreads > 0, "watchThreads must be above zero, not " + watchThreads);

@@ -23,6 +23,9 @@ final class Feeder {
     private long snapshot = 1;
     private int starts;
 
+    /** While set, progress calls every query stale by itself. */
+    boolean hostsAreLate;
+
     Feeder(List<ScriptedGateway> gateways) {
         this.gateways = gateways;
         gateways.forEach(gateway -> gateway.onWatchOp = (stream, op) -> {
@@ -39,6 +42,12 @@ final class Feeder {
             for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
                 stream.pong = stream.ping;
                 var frame = WatchFrame.newBuilder().setSnapshot(snapshot).setProgress(stream.progress(snapshot));
+                if (hostsAreLate) {
+                    frame.getProgressBuilder()
+                            .addAllExcept(servedOn(stream).numbers.values())
+                            .getStaleBecauseBuilder()
+                            .setCause("late");
+                }
                 for (int number : moves ? servedOn(stream).numbers.values() : List.<Integer>of()) {
                     frame.addResults(result(number));
                 }

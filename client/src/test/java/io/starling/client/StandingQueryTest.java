@@ -46,6 +46,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     private final BitSet behind = new BitSet();
     private final List<Integer> except = new ArrayList<>();
+    private StaleCause causeOfExcept = StaleCause.getDefaultInstance();
 
     /** While set, a write is late, which only local pongs pass. */
     private boolean writeIsLate;
@@ -449,6 +450,25 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         assertThat(streamOf(home).watches).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"late, false", "costly, true"})
+    void bearsWithAGatewayThatPausesWhileTheHostsAreLate(String cause, boolean leaves) {
+        except.add(NUMBER);
+        behind.set(NUMBER);
+        StandingQuery other = direct.watch("other", QUERY, (same, changes) -> {});
+        pass(50);
+        streamOf(spare).send(accepted(1, snapshot, reset("a", "b")));
+        causeOfExcept = StaleCause.newBuilder().setCause(cause).build();
+        pass(1000);
+        assertThat(other.isStale()).isTrue();
+
+        home.silent = true;
+        pass(500);
+        assertThat(streamOf(spare).watches).hasSize(leaves ? 2 : 1);
+        pass(200);
+        assertThat(streamOf(spare).watches).hasSize(2);
+    }
+
     @Test
     void givesAGatewayTimeToCatchUpAfterAllWereBehind() {
         lagging.addAll(both);
@@ -721,6 +741,9 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                     Progress.Builder progress = stream.progress(stream.reached)
                             .addAllExcept(except)
                             .setBehind(ByteString.copyFrom(behind.toByteArray()));
+                    if (!causeOfExcept.getCause().isEmpty()) {
+                        progress.setStaleBecause(causeOfExcept);
+                    }
                     if (writeIsLate) {
                         progress.setLocalPong(stream.pong).clearPong().setStaleBecause(LATE_WRITE);
                     }

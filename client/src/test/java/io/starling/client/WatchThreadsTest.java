@@ -45,6 +45,28 @@ class WatchThreadsTest extends TwoGateways {
     }
 
     @Test
+    void manyQueriesGetASecondThreadBeforeAnyHasToMove() {
+        StarlingClient client = watch(70_000, options());
+
+        assertThat(client.watchMetrics()).map(WatchMetrics::queries).containsExactly(64_000, 6000);
+        assertThat(feeder.starts()).as("with the pilot's").isEqualTo(70_001);
+        assertEachIsServedOnceAndFresh();
+    }
+
+    @Test
+    void aFullThreadPassesNothingOnWhileTheHostsAreLate() {
+        watch(140, options().concurrentListeners(true));
+        feeder.hostsAreLate = true;
+        resultsPerMilli = 10;
+        pass(3000, true);
+        assertThat(feeder.starts()).as("with the pilot's").isEqualTo(141);
+
+        feeder.hostsAreLate = false;
+        pass(3000, true);
+        assertThat(feeder.starts()).isGreaterThan(160);
+    }
+
+    @Test
     void onePauseStartsNoThread() {
         StarlingClient client = watch(140, options().concurrentListeners(true));
         resultsPerMilli = 1;

@@ -68,6 +68,11 @@ final class Coverage {
         add(new Claim(progress.getSnapshot(), leftOut));
     }
 
+    /** How many the gateway has called stale one by one. */
+    int markedQueries() {
+        return allMarked ? 0 : marked.cardinality();
+    }
+
     boolean isAllMarked() {
         return allMarked;
     }

@@ -18,8 +18,7 @@ final class KeptQuery extends StandingQuery {
     /** Under the gateway's limit for a message, which it enforces by ending the stream of every query. */
     private static final int MAX_BYTES = 15 << 20;
 
-    private static final StaleCause LATE =
-            StaleCause.newBuilder().setCause("late").build();
+    static final StaleCause LATE = StaleCause.newBuilder().setCause("late").build();
 
     /** The watcher, as its queries see it. Any thread may call. */
     interface Keeper {

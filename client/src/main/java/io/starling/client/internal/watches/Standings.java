@@ -72,7 +72,7 @@ final class Standings {
         pongs.reach(usualAnsweredNanos);
         boolean mostAreLate = 2
                         * streams.stream()
-                                .filter(stream -> stream.speaks(now) && !stream.isFresh(now))
+                                .filter(stream -> stream.speaks(now) && (!stream.isFresh(now) || stream.hasLateHosts()))
                                 .count()
                 > streams.size();
         catchingUpNanos = Math.max(
@@ -112,11 +112,16 @@ final class Standings {
         }
     }
 
-    /** The gateways that outlive a lost one are made late by all its clients' queries. To leave them in turn would start those again and again. */
+    /**
+     * In a cluster that is short of time, any gateway pauses now and then. And those that outlive a lost one are made late by all
+     * its clients' queries. To leave them in turn would start those again and again.
+     */
     boolean isCatchingUp(WatchStream stream, long now) {
         boolean takesFlight =
                 now - lostNanos < Link.SILENCE_NANOS && stream.heardNanos() - lostNanos >= Front.LATE_NANOS;
-        return (catchingUpNanos > 0 || takesFlight) && stream.speaks(now);
+        return catchingUpNanos > 0
+                ? stream.wasHeard() && now - stream.heardNanos() < Link.SILENCE_NANOS
+                : takesFlight && stream.speaks(now);
     }
 
     /** How long ago most streams had what this one lacks. Pongs show a gateway that speaks but does not hear. */

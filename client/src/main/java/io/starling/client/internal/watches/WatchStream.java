@@ -151,6 +151,13 @@ final class WatchStream extends Link implements Registration.Feed {
         return !coverage.isAllMarked() && now - pings.answeredNanos() < Freshness.NANOS;
     }
 
+    /** Whether its gateway waits in vain for the hosts of a good part of its queries. Any that start anew would add to that. */
+    boolean hasLateHosts() {
+        return staleBecause != null
+                && staleBecause.getCause().equals(KeptQuery.LATE.getCause())
+                && 10L * coverage.markedQueries() > feeding;
+    }
+
     /** Those that lose little by a move. Any other may be the one whose result is on its way. */
     List<KeptQuery> lightQueries() {
         return queries.stream().filter(WatchStream::isLight).toList();

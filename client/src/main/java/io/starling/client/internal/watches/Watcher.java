@@ -484,7 +484,10 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
     private void relieve(long now) {
         long due = Math.min(MOST_MOVES_AT_ONCE, (now - relievedNanos) / NANOS_PER_MOVE);
         relievedNanos = now;
-        if (relief == null || !relief.taker.standing.takesQueries || relief.taker.owesResults) {
+        if (relief == null
+                || !relief.taker.standing.takesQueries
+                || relief.taker.owesResults
+                || streams.stream().anyMatch(WatchStream::hasLateHosts)) {
             return;
         }
         Watcher taker = relief.taker;
@@ -523,7 +526,7 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
     }
 
     private int streamsPerGateway(int queries) {
-        return 1 + queries / (MOST_QUERIES_PER_STREAM * Math.max(1, wanted().size()));
+        return 1 + (queries - 1) / (MOST_QUERIES_PER_STREAM * Math.max(1, wanted().size()));
     }
 
     private void openStreams(long now) {

@@ -21,10 +21,14 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's watchers, each with a thread and streams of its own. Unless their number is fixed, one that nears full passes queries
- * to another, which is started if need be. The last passes all its own back once the others have long had room. Any thread may call.
+ * A client's watchers, each with a thread and streams of its own. Unless their number is fixed, it grows with the queries. One that
+ * nears full all the same passes some to another, which has the cluster start them again. The last passes all its own back once the
+ * others have long had room. Any thread may call.
  */
 public final class Watchers implements Watcher.Team {
+    /** So many ordinary ones take about a quarter of a thread. */
+    private static final int QUERIES_PER_THREAD = 64_000;
+
     /** Reading sockets is not timed, and adds a fifth. The rest is room for a burst, or for a core that is withheld. */
     private static final double FULL = 0.55;
 
@@ -57,8 +61,9 @@ public final class Watchers implements Watcher.Team {
     /** The first of all. The others have retired. */
     private volatile List<Watcher> active;
 
+    private volatile int most;
+
     // Guarded by this.
-    private int most;
     private long neededNanos;
     private long warnedNanos = -WARN_EVERY_NANOS;
     private boolean closed;
@@ -174,15 +179,28 @@ public final class Watchers implements Watcher.Team {
         if (settings.watchThreads > 0) {
             return now.get(Math.floorMod(name.hashCode(), now.size()));
         }
+        if (byName.size() >= (long) QUERIES_PER_THREAD * now.size() && now.size() < most) {
+            enlistUnlessGrown(now);
+        }
         Watcher best = now.get(0);
-        for (Watcher other : now) {
-            best = other.standing().takesQueries() && rank(other) < rank(best) ? other : best;
+        for (Watcher other : active) {
+            best = rank(other) < rank(best) ? other : best;
         }
         return best;
     }
 
+    private synchronized void enlistUnlessGrown(List<Watcher> before) {
+        if (!closed && active.size() == before.size()) {
+            enlist();
+        }
+    }
+
     private static long rank(Watcher watcher) {
-        return watcher.queryCount() + (watcher.standing().load() < FULL ? 0 : 1L << Integer.SIZE);
+        Watcher.Standing standing = watcher.standing();
+        int queries = watcher.queryCount();
+        // One without a fresh stream, as a new one is, comes before only those that have their fill.
+        return (standing.takesQueries() ? queries : Math.max(queries, QUERIES_PER_THREAD - 1))
+                + (standing.load() < FULL ? 0 : 1L << Integer.SIZE);
     }
 
     private Watcher.@Nullable Relief enlist() {
@@ -204,7 +222,7 @@ public final class Watchers implements Watcher.Team {
     private void retireIfIdle() {
         double busy =
                 all.stream().mapToDouble(watcher -> watcher.standing().load()).sum();
-        if (busy >= IDLE * (active.size() - 1)) {
+        if (busy >= IDLE * (active.size() - 1) || byName.size() > QUERIES_PER_THREAD / 2L * (active.size() - 1)) {
             neededNanos = clock.now();
         } else if (clock.now() - neededNanos >= IDLE_NANOS) {
             activate(active.size() - 1);
