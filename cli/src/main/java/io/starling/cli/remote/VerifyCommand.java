@@ -79,6 +79,11 @@ public final class VerifyCommand implements Callable<Integer> {
                     "Put so many bad lines before a write every 2 s, which then waits unread. That makes everybody's results stale.")
     int fillerLines;
 
+    /**
+     * Faults mostly make all results stale, so only this shows that a late write marks the right ones: with it, {@code verify} caught four
+     * of five planted bugs. It is off since other people's queries near those writes turn stale too. Turn it on where nobody relies on
+     * the cluster, at level 7. See journal/870-checking-local-staleness.md.
+     */
     @Option(
             names = "--late",
             description =

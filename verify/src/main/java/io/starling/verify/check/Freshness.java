@@ -114,16 +114,16 @@ final class Freshness {
                 .filter(spell -> couldBeKnown(spell, claim));
     }
 
-    /** The Java client's standing queries know of its writes at once. All others have 500 ms in which word can travel. */
+    /** The cluster knows of what a gateway has got, and the Java client's standing queries of its calls. Others need word of those. */
     private boolean couldBeKnown(Spell<Operation> spell, Claim claim) {
         Event event = claim.event;
-        if (event.kind() == Event.Kind.SAMPLE || event.kind() == Event.Kind.GLANCE) {
+        if (!spell.write().first.source().equals(Event.CLIENT)
+                || event.kind() == Event.Kind.SAMPLE
+                || event.kind() == Event.Kind.GLANCE) {
             return true;
         }
-        long heardMicros = silences.heardUntil(event.source(), claim.askedMicros, claim.untilMicros);
-        long hadMicros = spell.write().first.source().equals(Event.CLIENT)
-                ? silences.toldMicros(spell.firstMicros(), heardMicros)
-                : heardMicros - spell.firstMicros();
+        long hadMicros =
+                silences.travelMicros(spell.firstMicros(), event.source(), claim.askedMicros, claim.untilMicros);
         if (hadMicros <= DueWrites.FRESH_MICROS) {
             findings.count("late writes excused by a silence");
         }

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * When word of a late write could not travel, for reasons that the record shows and that no cluster can mend. Such a write may have
- * been unknown to the cluster when it answered a ping, so only a later frame can warn of it.
+ * When word of a call of the Java client could not travel, for reasons that the record shows and that no cluster can mend. Such a write
+ * may have been unknown to the cluster when it answered a ping, so only a later frame can warn of it.
  */
 final class Silences {
     /** A stream that is heard has a frame every 100 ms. */
@@ -41,19 +41,16 @@ final class Silences {
         }
     }
 
-    /** What a subscriber reads after a silence may be older by that much, but not older than the ping that it answers. */
-    long heardUntil(String source, long pingMicros, long untilMicros) {
-        return untilMicros - length(byStream.getOrDefault(source, TreeRangeSet.create()), pingMicros, untilMicros);
-    }
-
-    /** For how long the Java client could tell the cluster of a call: once it had got through, and while the recorder ran. */
-    long toldMicros(long calledMicros, long untilMicros) {
-        long fromMicros = Math.min(untilMicros, Math.max(calledMicros, clientHeardMicros));
-        return untilMicros - fromMicros - length(stalls, fromMicros, untilMicros);
-    }
-
-    private static long length(RangeSet<Long> spells, long fromMicros, long toMicros) {
-        return spells.subRangeSet(Range.closedOpen(fromMicros, toMicros)).asRanges().stream()
+    /**
+     * For how long word of a call could travel to a subscriber: once the client had got through, while the recorder ran, and while the
+     * stream was heard. What is read after a silence may be older by that much, but not older than the ping that it answers.
+     */
+    long travelMicros(long calledMicros, String source, long pingMicros, long untilMicros) {
+        RangeSet<Long> open = TreeRangeSet.create();
+        open.add(Range.closedOpen(Math.min(untilMicros, Math.max(calledMicros, clientHeardMicros)), untilMicros));
+        open.removeAll(stalls);
+        open.removeAll(byStream.getOrDefault(source, TreeRangeSet.create()).subRangeSet(Range.atLeast(pingMicros)));
+        return open.asRanges().stream()
                 .mapToLong(spell -> spell.upperEndpoint() - spell.lowerEndpoint())
                 .sum();
     }

@@ -42,6 +42,20 @@ record SilencesTest(int level) {
     }
 
     @Test
+    void andWhatAGatewayHadRefused() {
+        Script script = warm().refused(CAR, "busy").sleep(30).ping(1);
+
+        assertThat(violations(hear(hear(script, 1, 160), 1, 336))).containsOnly(TRIED_UNMARKED);
+    }
+
+    @Test
+    void aStallThatSilencesAStreamCountsOnce() {
+        Script script = call(warm(), 2000).sleep(300).progress(20, 0).ping(1);
+
+        assertThat(violations(hear(script.stall(200), 4, 70))).containsOnly(TRIED_UNMARKED);
+    }
+
+    @Test
     void noSilenceExcusesTheAnswerToALaterPing() {
         assertThat(violations(hear(warm().refused(CAR, "busy").sleep(501).ping(1), 1, 400)))
                 .containsOnly(TRIED_UNMARKED);
