@@ -48,6 +48,7 @@ export class WatchState implements Watch {
   readonly #waiters = new Set<() => void>();
   #objects: Member[] | undefined;
   #count: number | undefined;
+  #road: Pick<Result, 'map' | 'offRoad'> = {};
   #snapshot = 0;
   #freshUntil = -Infinity;
   #staleBecause: StaleCause | undefined;
@@ -80,7 +81,7 @@ export class WatchState implements Watch {
     if (this.answered && this.#snapshot >= (this.#shown?.snapshot ?? 0)) {
       const objects = (this.#objects ??= [...this.#members.values()]);
       const stale = performance.now() >= this.#freshUntil;
-      this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length };
+      this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length, ...this.#road };
     } else if (this.#shown) {
       this.#shown = { ...this.#shown, stale: true };
     }
@@ -149,6 +150,7 @@ export class WatchState implements Watch {
   onResult(line: SentResult, progress: Progress): void {
     this.#snapshot = line.snapshot;
     this.#count = line.count;
+    this.#road = { ...(line.map && { map: line.map }), ...(line.offRoad && { offRoad: line.offRoad }) };
     this.#objects = undefined;
     if (!line.left) this.#members.clear();
     for (const id of line.left ?? []) this.#members.delete(id);

@@ -44,6 +44,8 @@ class WatchState:
         self._members: dict[str, Member] = {}
         self._objects: list[Member] | None = None
         self._count: int | None = None
+        self._map: str | None = None
+        self._off_road = False
         self._snapshot = 0
         self._shown: Result | None = None
         self.ask(query)
@@ -74,6 +76,7 @@ class WatchState:
     def on_result(self, line: dict[str, Any], progress: Progress) -> None:
         self._snapshot = line["snapshot"]
         self._count = line.get("count")
+        self._map, self._off_road = line.get("map"), line.get("offRoad", False)
         self._objects = None
         if "left" not in line:
             self._members.clear()
@@ -117,7 +120,8 @@ class WatchState:
             if self._objects is None:
                 self._objects = list(self._members.values())
             count = len(self._objects) if self._count is None else self._count
-            self._shown = Result(self._snapshot, time.monotonic() >= self.fresh_until, self._objects, count)
+            self._shown = Result(self._snapshot, time.monotonic() >= self.fresh_until, self._objects, count,
+                                 map=self._map, off_road=self._off_road)
         elif self._shown is not None:
             self._shown = dataclasses.replace(self._shown, stale=True)
         if self._shown is not None and self._shown.stale:

@@ -1,5 +1,7 @@
 package io.starling.api;
 
+import com.google.protobuf.WireFormat;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
@@ -19,12 +21,19 @@ public final class ChangeBuffer {
         var packed = new ChangeBuffer();
         packed.begin(snapshot, 0);
         if (change.getReset()) {
-            packed.count(change.hasCount() ? change.getCount() : ChangeReader.NO_COUNT);
+            packed.reset(
+                    change.hasCount() ? change.getCount() : ChangeReader.NO_COUNT,
+                    heading(change.getMap(), change.getOffRoad()));
         }
         change.getLeftList().forEach(packed::left);
         change.getEnteredList().forEach(member -> packed.add(member, true));
         change.getMovedList().forEach(member -> packed.add(member, false));
         return packed;
+    }
+
+    /** The {@linkplain ChangeReader#heading heading} of a result by road. */
+    public static ByteString heading(String map, boolean offRoad) {
+        return Change.newBuilder().setMap(map).setOffRoad(offRoad).build().toByteString();
     }
 
     public byte[] array() {
@@ -52,6 +61,32 @@ public final class ChangeBuffer {
     /** The whole result of a query that counts. */
     public void count(int count) {
         head(count + 1, PackedMember.RESET);
+    }
+
+    /** A reset with a count or {@link ChangeReader#NO_COUNT}, and a heading of under 256 bytes. */
+    public void reset(int count, ByteString heading) {
+        head(count + 1, PackedMember.RESET | (heading.isEmpty() ? 0 : PackedMember.HEADED));
+        if (!heading.isEmpty()) {
+            reserve(1 + heading.size());
+            bytes[size] = (byte) heading.size();
+            heading.copyTo(bytes, size + 1);
+            size += 1 + heading.size();
+        }
+    }
+
+    /** Adds a member that has a state, with one more label, which is a field of a {@link Member} that holds a double. */
+    public void add(PackedMember member, int field, double value) {
+        int labelsAt = member.labelsAt();
+        int labelBytes = member.stateAt + member.stateBytes - labelsAt;
+        int tag = field << 3 | WireFormat.WIRETYPE_FIXED64;
+        int moreBytes = CodedOutputStream.computeDoubleSize(field, value);
+        int at = addReport(member, member.idBytes > 0, true, member.idBytes + labelBytes + moreBytes);
+        System.arraycopy(member.bytes(), member.idAt, bytes, at, member.idBytes);
+        at = PackedMember.beginState(bytes, at + member.idBytes, member.epoch(), labelBytes + moreBytes);
+        System.arraycopy(member.bytes(), labelsAt, bytes, at, labelBytes);
+        at = Varints.putWord(bytes, at + labelBytes, tag);
+        PackedMember.LONGS.set(bytes, at, Double.doubleToRawLongBits(value));
+        size = at + Double.BYTES;
     }
 
     public void left(int key) {
@@ -111,7 +146,7 @@ public final class ChangeBuffer {
         while (reader.next()) {
             PackedMember member = reader.member();
             switch (reader.step()) {
-                case RESET -> count(reader.count());
+                case RESET -> reset(reader.count(), reader.heading());
                 case LEFT ->
                     left(
                             reader.key(),
@@ -143,6 +178,12 @@ public final class ChangeBuffer {
         }
         if (source.hasHeading()) {
             state.setHeading(source.getHeading());
+        }
+        if (source.hasRoadSeconds()) {
+            state.setRoadSeconds(source.getRoadSeconds());
+        }
+        if (source.hasRoadMeters()) {
+            state.setRoadMeters(source.getRoadMeters());
         }
         byte[] labels = state.build().toByteArray();
         int at = addReport(member, enters, true, 1 + id.size() + labels.length);

@@ -1,5 +1,6 @@
 package io.starling.api;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class ChangeList {
 
     private boolean[] resets = new boolean[8];
     private int[] counts = new int[8];
+    private int[] starts = new int[8];
     private int size;
 
     /** Forgets the changes. The next ones lie in this array. */
@@ -51,6 +53,7 @@ public final class ChangeList {
             firstEntries = Arrays.copyOf(firstEntries, 2 * size);
             resets = Arrays.copyOf(resets, 2 * size);
             counts = Arrays.copyOf(counts, 2 * size);
+            starts = Arrays.copyOf(starts, 2 * size);
         }
         for (change.open(bytes, from, to, snapshot); change.next(); ) {
             if (change.kind() != PackedMember.RESET) {
@@ -59,6 +62,7 @@ public final class ChangeList {
         }
         resets[size] = ChangeReader.isReset(bytes, from, to - from);
         counts[size] = change.count();
+        starts[size] = from;
         firstEntries[++size] = entryCount;
     }
 
@@ -85,6 +89,12 @@ public final class ChangeList {
     /** As {@link ChangeReader#count}. */
     int count(int index) {
         return counts[index];
+    }
+
+    /** As {@link ChangeReader#heading}, for a reset. */
+    ByteString heading(int index) {
+        change.open(bytes, starts[index], bytes.length, 0).next();
+        return change.heading();
     }
 
     int firstEntry(int index) {

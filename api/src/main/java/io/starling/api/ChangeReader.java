@@ -1,5 +1,7 @@
 package io.starling.api;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.function.IntFunction;
@@ -34,7 +36,12 @@ public final class ChangeReader {
 
     /** How many of its first bytes say so. */
     public static int resetBytes(byte[] change, int offset, int length) {
-        return isReset(change, offset, length) ? Varints.skip(change, offset) - offset : 0;
+        if (!isReset(change, offset, length)) {
+            return 0;
+        }
+        int end = Varints.skip(change, offset);
+        boolean headed = (Varints.get(change, offset) & PackedMember.HEADED) != 0;
+        return end - offset + (headed ? 1 + Byte.toUnsignedInt(change[end]) : 0);
     }
 
     /** Whether any of its members is {@linkplain ChangeBuffer#left(int, boolean) replaced}. */
@@ -71,6 +78,7 @@ public final class ChangeReader {
         replaced = (head & PackedMember.REPLACED) != 0;
         if (kind == PackedMember.RESET) {
             count = member.key - 1;
+            readId(in, (head & PackedMember.HEADED) != 0);
         } else if (kind != PackedMember.LEFT) {
             readMember(in);
         } else {
@@ -105,6 +113,22 @@ public final class ChangeReader {
         return count;
     }
 
+    /** At a reset: what it says of the whole result, encoded as fields of a {@link Change}. Most have none. */
+    public ByteString heading() {
+        return member.idBytes == 0
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(member.bytes(), member.idAt + 1, member.idBytes - 1);
+    }
+
+    /** Returns a change with only the fields of a {@link #heading}. */
+    public static Change parseHeading(ByteString heading) {
+        try {
+            return heading.isEmpty() ? Change.getDefaultInstance() : Change.parseFrom(heading);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A result's heading is malformed", e);
+        }
+    }
+
     /** Where the present step ends. */
     public int position() {
         return at;
@@ -115,7 +139,7 @@ public final class ChangeReader {
         Change.Builder change = Change.newBuilder();
         while (next()) {
             switch (step()) {
-                case RESET -> change.setReset(true);
+                case RESET -> change.setReset(true).mergeFrom(parseHeading(heading()));
                 case LEFT -> change.addLeft(key());
                 case ENTERED -> change.addEntered(member.toMember());
                 case MOVED ->

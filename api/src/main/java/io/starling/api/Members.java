@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * that is full (extendible hashing). So no change ever has to move more than one block's members.
  */
 public class Members {
-    /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
-    public static final Comparator<Member> RANK = Comparator.comparingDouble(Member::getMeters)
+    /** The order of a nearest result: by distance or cost by road, then by the id's UTF-8 bytes. */
+    public static final Comparator<Member> RANK = Comparator.comparingDouble(Members::rankingValue)
             .thenComparing(Member::getIdBytes, ByteString.unsignedLexicographicalComparator());
 
     /** A reset aims at up to this many members for a block, which leaves room for chance. */
@@ -55,6 +55,7 @@ public class Members {
     byte @Nullable [][] directory;
 
     private @Nullable Extras extras;
+    private ByteString heading = ByteString.EMPTY;
 
     public final void apply(Change change) {
         ChangeBuffer packed = ChangeBuffer.of(change, 0);
@@ -92,7 +93,7 @@ public class Members {
 
     /** Whether a reset names just these members, and unless only ids count, with the same fields. */
     public final boolean equalsReset(ChangeList changes, int index, boolean idsOnly) {
-        if (changes.entryCount(index) != size || changes.count(index) != count()) {
+        if (changes.entryCount(index) != size || changes.count(index) != count() || !changes.heading(index).equals(heading)) {
             return false;
         }
         for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
@@ -114,6 +115,11 @@ public class Members {
     /** Whether it is the result of a query that counts, which has a size and lists nobody. */
     public final boolean isCount() {
         return count() != ChangeReader.NO_COUNT;
+    }
+
+    /** What the last reset said of the whole result: {@code map} and {@code off_road}. */
+    public final Change heading() {
+        return ChangeReader.parseHeading(heading);
     }
 
     public final int size() {
@@ -172,6 +178,7 @@ public class Members {
     public final Members copy() {
         var copy = new Members();
         copy.size = size;
+        copy.heading = heading;
         copy.only = Block.isShared(only) ? only : only.clone();
         if (extras != null) {
             Extras copied = copy.extras();
@@ -192,6 +199,9 @@ public class Members {
         byte[] ownBlock = only;
         byte[][] ownDirectory = directory;
         Extras ownExtras = extras;
+        ByteString ownHeading = heading;
+        heading = other.heading;
+        other.heading = ownHeading;
         directory = other.directory;
         other.directory = ownDirectory;
         size = other.size;
@@ -205,6 +215,12 @@ public class Members {
     final byte[] blockOf(int key) {
         byte[][] places = directory;
         return places == null ? only : places[placeOf(key, places)];
+    }
+
+    private static double rankingValue(Member member) {
+        return member.hasRoadSeconds()
+                ? member.getRoadSeconds()
+                : member.hasRoadMeters() ? member.getRoadMeters() : member.getMeters();
     }
 
     private int count() {
@@ -227,6 +243,10 @@ public class Members {
         size = 0;
         directory = null;
         extras = null;
+        ByteString given = changes.heading(index);
+        if (!given.equals(heading)) {
+            heading = given;
+        }
         if (changes.count(index) != ChangeReader.NO_COUNT) {
             extras().count = changes.count(index);
         }

@@ -26,6 +26,8 @@ public final class PackedMember {
     // Above the key of a member that left. Only nodes send these to each other.
     static final long NAMED = 1L << (KIND_BITS + Integer.SIZE);
     static final long REPLACED = NAMED << 1;
+    /** Above a reset's count: a heading follows, in the form of an id. */
+    static final long HEADED = NAMED;
     // A member's flags.
     static final int SPEED_CLASS = 7;
     static final int HAS_METERS = 8;

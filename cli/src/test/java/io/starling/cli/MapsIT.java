@@ -1,5 +1,16 @@
 package io.starling.cli;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.Objects;
+import java.net.http.WebSocket;
+import io.starling.client.QueryResult;
+import io.starling.client.StarlingException;
+import io.starling.client.Changes;
+import io.starling.client.StandingQuery;
+import io.starling.client.WatchListener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Answered;
@@ -56,8 +67,6 @@ class MapsIT extends EndToEnd {
         }
         assertThat(starling.run("query --nearest 13.002,52 --road city --max-seconds 600" + server))
                 .contains("\"roadSeconds\":");
-        assertThat(starling.run("watch --nearest 13.002,52 --road city --max-seconds 600" + server, 1))
-                .contains("cannot rank by road");
         assertThat(query(QUERY))
                 .containsPattern("^200 .*\"map\":\"\\w{16}\".*\"along\".*\"roadMeters\":273\\.8.*\"across\"");
         assertThat(query(QUERY.replace("13.002", "14"))).contains("\"offRoad\":true,\"objects\":[]");
@@ -68,14 +77,61 @@ class MapsIT extends EndToEnd {
         assertThat(call("PUT", "/v1/maps/city", Files.readAllBytes(folder.resolve("town.osm"))))
                 .startsWith("400")
                 .contains("maps build");
-        assertThat(call("PUT", "/v1/maps/city", Files.readAllBytes(folder.resolve("foot.map"))))
-                .startsWith("200");
-        assertThat(call("GET", "/v1/maps", new byte[0])).contains("\"profile\":\"foot\"");
 
-        starling.run("backup saved" + server);
-        starling.run("maps delete city" + server);
+        watchWhileTheMapIsReplacedAndDeleted(server);
         assertThat(call("DELETE", "/v1/maps/city", new byte[0])).startsWith("404");
         assertThat(starling.run("restore saved" + server)).contains("starling maps put city FILE --profile foot");
+    }
+
+    private void watchWhileTheMapIsReplacedAndDeleted(String server) throws Exception {
+        BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+        var listener = new WatchListener() {
+            @Override
+            public void onResult(StandingQuery query, Changes changes) {
+                heard.add(query.result());
+            }
+
+            @Override
+            public void onError(StandingQuery query, StarlingException error) {
+                heard.add(error.getMessage());
+            }
+        };
+        var lines = new LinkedBlockingQueue<String>();
+        WebSocket socket = HttpClient.newHttpClient()
+                .newWebSocketBuilder()
+                .buildAsync(URI.create("ws://127.0.0.1:" + starling.port + "/v1/watch"), new WebSocket.Listener() {
+                    @Override
+                    public CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
+                        text.toString().lines().filter(line -> line.contains("\"rider\"") && !line.contains("progress")).forEach(lines::add);
+                        return WebSocket.Listener.super.onText(from, text, last);
+                    }
+                })
+                .join();
+        socket.sendText(("{'op':'watch','query':'rider'," + QUERY.substring(1)).replace('\'', '"'), true).join();
+        try (var client = StarlingClient.connect(ClientOptions.servers("127.0.0.1:" + starling.port))) {
+            client.watch("rider", Queries.quickest(13.002, 52, 5, "city", 600).build(), listener);
+            var first = (QueryResult) next(heard);
+            assertThat(first.members()).extracting(Member::getId).containsExactly("along", "across");
+            assertThat(next(lines)).contains("accepted");
+            assertThat(next(lines)).containsPattern("\"map\":\"" + first.map() + "\".*along.*\"roadMeters\":273\\.8.*across");
+
+            assertThat(call("PUT", "/v1/maps/city", Files.readAllBytes(folder.resolve("foot.map")))).startsWith("200");
+            var second = (QueryResult) next(heard);
+            assertThat(second.members().get(0).getRoadSeconds()).isGreaterThan(first.members().get(0).getRoadSeconds());
+            assertThat(call("GET", "/v1/maps", new byte[0])).contains("\"profile\":\"foot\"", second.map());
+            assertThat(next(lines)).contains(second.map());
+
+            starling.run("backup saved" + server);
+            starling.run("maps delete city" + server);
+            assertThat(next(heard)).asString().contains("there is no map 'city'");
+            assertThat(next(lines)).contains("there is no map 'city'");
+        } finally {
+            socket.abort();
+        }
+    }
+
+    private static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
+        return Objects.requireNonNull(queue.poll(60, TimeUnit.SECONDS), "nothing came");
     }
 
     private String query(String json) throws Exception {

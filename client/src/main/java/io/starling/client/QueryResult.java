@@ -9,7 +9,15 @@ import java.util.List;
  * @param version of the query that it answers, or 0 before the first result
  * @param snapshot at which it is exact, in microseconds since 1970; it never decreases
  * @param stale whether it may be over 500 ms behind the writes
- * @param members by distance, then by id; none if the query only counts them
+ * @param members by distance or cost by road, then by id; none if the query only counts them
  * @param count how many members it has
+ * @param map for a query by road, the hash of the map that it is exact for, and else empty
+ * @param offRoad whether the place of a query by road is too far from any road to have members
  */
-public record QueryResult(long version, long snapshot, boolean stale, List<Member> members, int count) {}
+public record QueryResult(
+        long version, long snapshot, boolean stale, List<Member> members, int count, String map, boolean offRoad) {
+    /** One that is not by road. */
+    public QueryResult(long version, long snapshot, boolean stale, List<Member> members, int count) {
+        this(version, snapshot, stale, members, count, "", false);
+    }
+}

@@ -18,7 +18,7 @@ public interface WatchListener {
     /** The result has become stale, or fresh again. */
     default void onStale(StandingQuery query, boolean stale) {}
 
-    /** The cluster rejected the query or the token. The query is closed. */
+    /** The cluster rejected the query or the token, or the query's road map was deleted. The query is closed. */
     default void onError(StandingQuery query, StarlingException error) {
         Loop.LOG.log(System.Logger.Level.ERROR, "Standing query " + query.name() + " failed: " + error.getMessage());
     }

@@ -1,5 +1,9 @@
 package io.starling.index;
 
+import java.util.HashMap;
+import io.starling.roads.Snapper;
+import io.starling.roads.Tree;
+import io.starling.api.v1.Nearest;
 import io.starling.api.Members;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -13,15 +17,16 @@ import java.util.List;
 import java.util.Map;
 
 /** A map, and a {@link FullScan} that ranks by its roads. */
-record ByRoad(RoadMap map, RoadOracle oracle) {
+record ByRoad(RoadMap map, RoadOracle oracle, Map<Nearest, Tree> trees) {
     ByRoad(Town town) {
-        this(town.map, new RoadOracle(town));
+        this(town.map, new RoadOracle(town), new HashMap<>());
     }
 
     List<Member> answer(Query query, double reachMeters, Map<Integer, Report> fleet, long snapshot) {
         var nearest = query.getNearest();
         var metric = new Metric(map, nearest.getRoad());
         long rider = Place.of(Degrees.toE7(nearest.getLon()), Degrees.toE7(nearest.getLat()));
+        Tree tree = trees.computeIfAbsent(nearest, unused -> wholeTree(metric, rider));
         Query all = query.toBuilder()
                 .setNearest(nearest.toBuilder().clearMaxMeters().setK(Integer.MAX_VALUE))
                 .build();
@@ -39,12 +44,21 @@ record ByRoad(RoadMap map, RoadOracle oracle) {
                             .stream()
                             .filter(cost -> cost <= metric.most)
                             .mapToObj(cost -> member.toBuilder()
-                                    .setMeters(metric.span((int) cost))
+                                    .setMeters(tree.span((int) cost))
                                     .build());
                 })
                 .filter(member -> member.getMeters() <= reachMeters)
                 .sorted(Members.RANK)
                 .limit(nearest.getK())
                 .toList();
+    }
+
+    /** It only turns the oracle's costs into spans. */
+    private Tree wholeTree(Metric metric, long rider) {
+        var tree = new Tree(metric, new Snapper(map), Place.lon(rider), Place.lat(rider));
+        while (tree.known() < metric.most) {
+            tree.grow(Integer.MAX_VALUE);
+        }
+        return tree;
     }
 }

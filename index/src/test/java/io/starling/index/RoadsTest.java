@@ -96,7 +96,7 @@ class RoadsTest {
             region.settle(snapshot, 100_000, 100_000);
         }
         assertThat(region.subscribers.get(dear).count).isOne();
-        assertThat(region.index.largest(1).get(0).bytes()).isGreaterThan(100_000);
+        assertThat(region.index.largest(1).get(0).bytes()).isGreaterThan(50_000);
     }
 
     @Test
@@ -142,13 +142,13 @@ class RoadsTest {
 
     @Test
     void aTreeWithoutRoomIsRefusedAndGivenBack() {
-        var room = new SmallRoom(200_000);
+        var room = new SmallRoom(100_000);
         var region = new CheckedRegion(Box.GLOBE, room);
         placeOneCarFarOff(region);
         region.watch(query(LARGE, corner(100), 5, 0, 1800).build(), ANY_REACH, new ByRoad(LARGE));
         region.settle(snapshot);
         assertThat(region.refusals).isOne();
-        assertThat(room.mostUsedBytes).isLessThan(200_000);
+        assertThat(room.mostUsedBytes).isLessThan(100_000);
         assertThat(room.usedBytes).isLessThan(40_000);
     }
 
@@ -187,7 +187,7 @@ class RoadsTest {
                 .setLat(Place.lat(rider) / 1e7)
                 .setK(k)
                 .setRoad(road)
-                .setMaxMeters(metric.span(metric.most));
+                .setMaxMeters(metric.mostSpan());
         return query;
     }
 }

@@ -25,6 +25,7 @@ final class SharedState {
             "AreaQuery",
             "QueryRows",
             "Tickets",
+            "RecentSnaps",
             "Pile");
 
     private static final Set<String> UNSHARED_FIELDS = Set.of("Matcher.held");

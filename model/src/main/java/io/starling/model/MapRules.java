@@ -26,6 +26,10 @@ public final class MapRules {
         return "there is no map " + BadInput.quote(name) + "; `starling maps list` has the names";
     }
 
+    public static String notYet(String name) {
+        return "The node does not have the map " + name + " yet. Try another node, or see `starling maps list`.";
+    }
+
     /** Reads the word for {@code road.by}. */
     public static Road.By by(String word) {
         return switch (word) {

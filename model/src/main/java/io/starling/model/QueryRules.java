@@ -84,9 +84,6 @@ public final class QueryRules {
         checkName(watch.getName());
         checkWhole("version", watch.getVersion());
         check(watch.getQuery());
-        if (watch.getQuery().getNearest().hasRoad()) {
-            throw new BadInput("a standing query cannot rank by road yet; ask it as a one-shot query");
-        }
     }
 
     /** Checks a {@code uint64}, of which only the lower half is allowed. */

@@ -2,13 +2,7 @@ package io.starling.roads;
 
 import io.starling.api.v1.Road;
 
-/**
- * What a query counts on a map. A <em>cost</em> is whole milliseconds or millimetres.
- *
- * <p>Its <em>span</em> is more metres than any way of that cost can cover, and rises strictly with it. So ranking by spans is
- * ranking by costs, and whatever bounds a nearest query by the great circle holds for spans too. Regions and gateways
- * therefore work with the span wherever another query has its distance.
- */
+/** What a query counts on a map. A <em>cost</em> is whole milliseconds or millimetres. */
 public final class Metric {
     /** Above all costs. */
     public static final int FAR = Integer.MAX_VALUE;
@@ -16,6 +10,9 @@ public final class Metric {
     // More than the roundings of a snap, and the error of its plane.
     private static final double SLACK_METERS = 1;
     private static final double SLACK_FACTOR = 1.01;
+    /** A tree's last ring may be so thin that its spans must go beyond what its cost covers. */
+    private static final double LAST_RING_FACTOR = 1.05;
+
     private static final int MICROS = 1_000_000;
 
     public final RoadMap map;
@@ -33,18 +30,24 @@ public final class Metric {
         metersPerCost = reachPerCost(map.quickestPace());
     }
 
-    public double span(int cost) {
+    /** No {@linkplain Spans span} of any rider is above this. */
+    public double mostSpan() {
+        return LAST_RING_FACTOR * farthestMeters(most);
+    }
+
+    /** Whether it counts just as the other does. */
+    public boolean isLike(Metric other) {
+        return map.hash() == other.map.hash() && timed == other.timed && most == other.most;
+    }
+
+    /** More than any way of this cost can cover. */
+    double farthestMeters(int cost) {
         return SLACK_METERS + cost * metersPerCost;
     }
 
-    /** The cost that has this span. */
-    public int cost(double span) {
-        return (int) Math.round((span - SLACK_METERS) / metersPerCost);
-    }
-
-    /** About what a short block costs. */
+    /** About what a few houses cost. */
     int step() {
-        return timed ? 6_000 : 40_000;
+        return timed ? 2_000 : 15_000;
     }
 
     long drive(int arc, int mm) {

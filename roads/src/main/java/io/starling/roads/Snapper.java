@@ -1,5 +1,6 @@
 package io.starling.roads;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,7 +22,8 @@ public final class Snapper {
     private static final int HEADING_UNIT = 1 << 14;
     private static final long NOTHING = Long.MAX_VALUE;
 
-    private final RoadMap map;
+    public final RoadMap map;
+
     private final IntBuffer words;
 
     // The place, and the way that it is heading, which is zero if that does not count.
@@ -61,11 +63,14 @@ public final class Snapper {
         words = map.words;
     }
 
+    /** A report's heading if that counts, and else {@link ObjectState#NO_HEADING}. */
+    static int heading(RoadMap map, int speedMicros, int headingE7) {
+        return map.profile().followsHeading && speedMicros >= LEAST_HEADED_MICROS ? headingE7 : ObjectState.NO_HEADING;
+    }
+
     /** Takes a report's speed and heading as {@link ObjectState} has them, and returns a {@link Snap}. */
     public long ofObject(int atLonE7, int atLatE7, int speedMicros, int headingE7) {
-        boolean headed = map.profile().followsHeading
-                && speedMicros >= LEAST_HEADED_MICROS
-                && headingE7 != ObjectState.NO_HEADING;
+        boolean headed = heading(map, speedMicros, headingE7) != ObjectState.NO_HEADING;
         east = headed ? Math.round(HEADING_UNIT * Trig.sin(headingE7)) : 0;
         north = headed ? Math.round(HEADING_UNIT * Trig.cos(headingE7)) : 0;
         rider = false;
@@ -80,12 +85,17 @@ public final class Snapper {
 
     /** Returns a {@link Snap} for each segment on which a rider is met. There is none if the place is off the roads. */
     public long[] ofRider(int atLonE7, int atLatE7) {
+        return ofRider(atLonE7, atLatE7, LongArrays.EMPTY_ARRAY);
+    }
+
+    /** The same, in the given array if that has the right length. */
+    long[] ofRider(int atLonE7, int atLatE7, long[] spare) {
         east = 0;
         north = 0;
         rider = true;
         tied.clear();
         search(atLonE7, atLatE7);
-        return tied.toLongArray();
+        return tied.size() == spare.length ? tied.toArray(spare) : tied.toLongArray();
     }
 
     /** Reads ever wider boxes of cells, until no segment outside can win. */

@@ -35,6 +35,10 @@ class TreeTest {
             while (tree.known() < metric.most) {
                 tree.grow(1 + random.nextInt(20));
             }
+            assertThat(tree.span(metric.most)).isLessThan(metric.mostSpan());
+            for (int ring = 0; ring + 1 < tree.rings(); ring++) {
+                assertThat((float) tree.span(tree.bound(ring))).isLessThan((float) tree.span(tree.bound(ring) + 1));
+            }
             assertThat(snapper.ofRider(Place.lon(rider), Place.lat(rider)).length == 0)
                     .isEqualTo(oracle.isOffRoad(rider));
             for (int car = 0; car < 200; car++) {
@@ -49,8 +53,9 @@ class TreeTest {
                     reached++;
                     double meters =
                             Sphere.meters(Place.lon(rider), Place.lat(rider), Place.lon(place), Place.lat(place));
-                    assertThat(meters).isLessThan(metric.span(cost)).isLessThan(tree.radiusMeters(ringOf(tree, cost)));
-                    assertThat(metric.cost(metric.span(cost))).isEqualTo(cost);
+                    assertThat(meters).isLessThan(tree.span(cost)).isLessThan(tree.radiusMeters(ringOf(tree, cost)));
+                    assertThat(Spans.cost(tree.span(cost))).isEqualTo(cost);
+                    assertThat(tree.span(cost)).isGreaterThan(cost == 0 ? Spans.LEAST : tree.span(cost - 1));
                 }
             }
         }

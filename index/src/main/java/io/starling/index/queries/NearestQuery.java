@@ -81,7 +81,7 @@ final class NearestQuery extends RegionQuery {
     void release() {
         super.release();
         if (road != null) {
-            road.forget();
+            road.release();
             table.byRoad--;
         }
     }

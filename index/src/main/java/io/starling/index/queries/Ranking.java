@@ -1,5 +1,7 @@
 package io.starling.index.queries;
 
+import io.starling.roads.Snapper;
+import java.lang.ref.WeakReference;
 import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
@@ -47,6 +49,9 @@ final class Ranking implements ChangeWriter.Ruler {
     private final ObjectTable table;
     private final IdTable ids;
     private final Projection projection = new Projection();
+
+    /** It must not keep a map that has been replaced. */
+    private WeakReference<Snapper> snapper = new WeakReference<>(null);
 
     Ranking(QueryRows rows, RegionObjects fleet, IntFunction<RegionQuery> queryAt) {
         this.queryAt = queryAt;
@@ -168,7 +173,8 @@ final class Ranking implements ChangeWriter.Ruler {
         double latE7 = Place.lat(place);
         if (heedsMotion(row)) {
             if (isByRoad(row)) {
-                return ruler(row).meters(place, motion);
+                RoadRuler ruler = ruler(row);
+return ruler.meters(snapperFor(ruler), place, motion);
             }
             Motion.project(place, motion, Double.longBitsToDouble(words[row + SECONDS]), projection);
             lonE7 = projection.lonE7();
@@ -247,6 +253,16 @@ final class Ranking implements ChangeWriter.Ruler {
     void trim(int row, int size) {
         rows.words[row + K_AND_SIZE] = Packed.of(k(row), size);
         setGuard(row, Float.intBitsToFloat(Packed.high(rows.words[end(row) - 1])));
+    }
+
+    /** For the thread that has this ranking. */
+    Snapper snapperFor(RoadRuler ruler) {
+        Snapper last = snapper.get();
+        if (last == null || last.map.hash() != ruler.metric.map.hash()) {
+            last = new Snapper(ruler.metric.map);
+            snapper = new WeakReference<>(last);
+        }
+        return last;
     }
 
     private RoadRuler ruler(int row) {

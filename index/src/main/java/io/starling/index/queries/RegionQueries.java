@@ -1,5 +1,7 @@
 package io.starling.index.queries;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
@@ -10,7 +12,6 @@ import io.starling.index.store.Room;
 import io.starling.model.Includes;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
-import io.starling.roads.Metric;
 import io.starling.roads.RoadMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -49,6 +50,7 @@ public final class RegionQueries {
     private final Pasts pasts;
     private final Sleepers sleepers;
     private final Trees trees;
+    private final Map<Long, MapUsers> mapUsers = new HashMap<>();
     private final IntConsumer restarter = this::restart;
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
@@ -123,8 +125,7 @@ public final class RegionQueries {
     /** Takes a nearest query with a {@code road}, whose {@code maxMeters} is a span. */
     public int watch(Query source, RoadMap map, double reachMeters, long tag) {
         int handle = watch(source, null, reachMeters, true, tag);
-        var metric = new Metric(map, source.getNearest().getRoad());
-        ((NearestQuery) table.of(handle)).rankBy(new RoadRuler(metric, room));
+        ((NearestQuery) table.of(handle)).rankBy(MapUsers.newRuler(mapUsers, map, source.getNearest().getRoad(), room));
         return handle;
     }
 

@@ -1,15 +1,18 @@
 package io.starling.index.queries;
 
 import io.starling.index.objects.Motion;
-import io.starling.index.store.Room;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
 import io.starling.roads.Snap;
 import io.starling.roads.Snapper;
+import io.starling.roads.Spans;
 import io.starling.roads.Tree;
 import org.jspecify.annotations.Nullable;
 
-/** Measures objects for one nearest query by road. What it gives as their distance is their {@linkplain Metric#span span}. */
+/**
+ * Measures objects for one nearest query by road. What it gives as their distance is their {@linkplain Spans span}. Each call
+ * takes the snapper of its thread.
+ */
 final class RoadRuler {
     /** A tree with so many is large: for the room, and for the order of the searches. */
     static final int USUAL_ARCS = 256;
@@ -22,60 +25,69 @@ final class RoadRuler {
     /** Since the last search, it has met an object to which its tree does not reach yet. */
     boolean fellShort;
 
-    private final Snapper snapper;
-    private final Room room;
+    private final MapUsers users;
     private @Nullable Tree tree;
+    /** Whether the tree is that of the centre. */
+    private boolean planted;
+
     private long centre;
     private long chargedBytes;
 
-    RoadRuler(Metric metric, Room room) {
+    RoadRuler(Metric metric, MapUsers users) {
         this.metric = metric;
-        this.room = room;
-        snapper = new Snapper(metric.map);
+        this.users = users;
     }
 
     void aim(long place) {
-        if (place != centre) {
+        if (place != centre && isLarge()) {
             forget();
         }
+        planted &= place == centre;
         centre = place;
     }
 
-    Tree tree() {
+    Tree tree(Snapper snapper) {
         if (tree == null) {
             tree = new Tree(metric, snapper, Place.lon(centre), Place.lat(centre));
             charge(tree.bytes());
+        } else if (!planted) {
+            tree.replant(snapper, Place.lon(centre), Place.lat(centre));
+            charge(tree.bytes());
         }
+        planted = true;
         return tree;
     }
 
     boolean lacksRoom() {
-        return room.spareBytes(isLarge()) < 0;
+        return users.room.spareBytes(isLarge()) < 0;
     }
 
     /** Returns how many arcs it has worked on. */
-    int grow(int mostArcs) {
-        int arcs = tree().grow(mostArcs);
-        charge(tree().bytes());
+    int grow(Tree own, int mostArcs) {
+        int arcs = own.grow(mostArcs);
+        charge(own.bytes());
         return arcs;
     }
 
-    long snap(long place, long motion) {
-        return snapper.ofObject(
-                Place.lon(place), Place.lat(place), Motion.speedMicros(motion), Motion.headingE7(motion));
+    long snap(Snapper snapper, long place, long motion) {
+        return users.snaps.ofObject(snapper, place, Motion.speedMicros(motion), Motion.headingE7(motion));
     }
 
     /** It is infinite for an object that the tree does not reach. */
-    double meters(long place, long motion) {
-        long snap = snap(place, motion);
-        int cost = snap == Snap.NONE ? Metric.FAR : tree().cost(snap);
-        fellShort |= snap != Snap.NONE && cost == Metric.FAR;
-        return cost == Metric.FAR ? Double.POSITIVE_INFINITY : metric.span(cost);
+    double meters(Snapper snapper, long place, long motion) {
+        long snap = snap(snapper, place, motion);
+        if (snap == Snap.NONE) {
+            return Double.POSITIVE_INFINITY;
+        }
+        Tree own = tree(snapper);
+        int cost = own.cost(snap);
+        fellShort |= cost == Metric.FAR;
+        return cost == Metric.FAR ? Double.POSITIVE_INFINITY : own.span(cost);
     }
 
     /** Whether it has measured an object as out of reach that may be within this span. */
     boolean mayHaveMissed(double meters) {
-        return fellShort && metric.span(tree().known()) < meters;
+        return fellShort && tree != null && !tree.covers(meters);
     }
 
     boolean isLarge() {
@@ -83,7 +95,7 @@ final class RoadRuler {
     }
 
     int arcs() {
-        return tree == null ? 0 : tree.arcs();
+        return tree == null || !planted ? 0 : tree.arcs();
     }
 
     long bytes() {
@@ -95,10 +107,17 @@ final class RoadRuler {
         charge(0);
     }
 
+    void release() {
+        forget();
+        users.leave();
+    }
+
     private void charge(long bytes) {
-        synchronized (room) { // The trees of one region may grow on several threads.
-            room.charge(bytes - chargedBytes);
+        if (bytes != chargedBytes) {
+            synchronized (users.room) { // The trees of one region may grow on several threads.
+                users.room.charge(bytes - chargedBytes);
+            }
+            chargedBytes = bytes;
         }
-        chargedBytes = bytes;
     }
 }

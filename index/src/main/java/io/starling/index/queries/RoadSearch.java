@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import io.starling.roads.Spans;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
@@ -77,25 +78,26 @@ final class RoadSearch {
         boolean wasLarge = ruler.isLarge();
         int steps = 0;
         for (int ring = 0; hasMatchLeft(query, ruler); ring++) {
-            Tree tree = ruler.tree();
+            Tree tree = ruler.tree(ranking.snapperFor(ruler));
             while (tree.rings() <= ring) {
                 // One that has just become large must take its place among the others.
                 boolean yields = wasLarge ? steps >= 4 * ARCS_PER_STEP && settlement.budget.isSpent() : ruler.isLarge();
                 if (yields || ruler.lacksRoom()) {
                     return false;
                 }
-                int arcs = ruler.grow(ARCS_PER_STEP);
+                int arcs = ruler.grow(tree, ARCS_PER_STEP);
                 steps += arcs;
                 settlement.budget.spend((long) ARC_NANOS * arcs);
             }
             double radius = Centre.chord(tree.radiusMeters(ring));
             while (leaves.mayHaveMoreWithin(radius) && readLeaf(query)) {}
-            rank(query, ruler, ring);
-            double span = ruler.metric.span(tree.bound(ring));
+            rank(query, ruler, tree, ring);
+            double span = tree.span(tree.bound(ring));
+            boolean last = tree.bound(ring) == ruler.metric.most;
             // Spare candidates save later searches, but are not worth a large tree.
             int enough = ruler.isLarge() ? query.k : query.wanted;
-            if (ranking.size(query.row) >= enough || span >= query.limitMeters) {
-                if (ranking.guard(query.row) == Ranking.SEES_ALL) {
+            if (ranking.size(query.row) >= enough || span >= query.limitMeters || last) {
+                if (ranking.guard(query.row) == Ranking.SEES_ALL && !last) {
                     ranking.setKnownMeters(query.row, span);
                 }
                 ruler.radiusMeters = tree.radiusMeters(ring);
@@ -107,7 +109,7 @@ final class RoadSearch {
 
     /** If not, the candidates are all that there are within the query's limit. */
     private boolean hasMatchLeft(NearestQuery query, RoadRuler ruler) {
-        while (!hasBetterPlan && query.limitMeters >= ruler.metric.span(0) && (!slots.isEmpty() || readLeaf(query))) {
+        while (!hasBetterPlan && query.limitMeters > Spans.LEAST && (!slots.isEmpty() || readLeaf(query))) {
             if (!slots.isEmpty()) {
                 long snap = snaps.popLong();
                 snap = snap == UNSNAPPED ? snap(slots.topInt(), ruler) : snap;
@@ -147,9 +149,8 @@ final class RoadSearch {
     }
 
     /** Offers the ranking those that lie in the ring. No object beyond its radius needs a snap yet. */
-    private void rank(NearestQuery query, RoadRuler ruler, int ring) {
+    private void rank(NearestQuery query, RoadRuler ruler, Tree tree, int ring) {
         settlement.budget.spend((long) COST_NANOS * slots.size());
-        Tree tree = ruler.tree();
         int left = 0;
         for (int i = 0; i < slots.size(); i++) {
             int slot = slots.getInt(i);
@@ -167,7 +168,7 @@ final class RoadSearch {
                 slots.set(left, slot);
                 snaps.set(left++, snap);
             } else if (!query.hasOverlappingGrids() || ranking.find(query.row, slot) == Ranking.NONE) {
-                ranking.offer(query.row, slot, ruler.metric.span(cost), query.wanted);
+                ranking.offer(query.row, slot, tree.span(cost), query.wanted);
             }
         }
         slots.size(left);
@@ -181,7 +182,7 @@ final class RoadSearch {
                 || !Motion.areAlike(fleet.table.motion(lastSlot), fleet.table.motion(slot))) {
             settlement.budget.spend(SNAP_NANOS);
             lastSlot = slot;
-            lastSnap = ruler.snap(fleet.table.place(slot), fleet.table.motion(slot));
+            lastSnap = ruler.snap(ranking.snapperFor(ruler), fleet.table.place(slot), fleet.table.motion(slot));
         }
         return lastSnap;
     }

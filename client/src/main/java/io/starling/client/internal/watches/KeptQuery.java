@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import io.starling.api.v1.Change;
 import io.starling.api.Members;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StaleCause;
@@ -135,7 +136,8 @@ final class KeptQuery extends StandingQuery {
     public QueryResult result() {
         record Copy(long version, long snapshot, boolean stale, Members members) {}
         Copy copy = read(watcher -> new Copy(shownVersion, through(), isStaleAt(watcher.floors()), shown.copy()));
-        return new QueryResult(copy.version, copy.snapshot, copy.stale, copy.members.ranked(), copy.members.size());
+        Change heading = copy.members.heading();
+        return new QueryResult(copy.version, copy.snapshot, copy.stale, copy.members.ranked(), copy.members.size(), heading.getMap(), heading.getOffRoad());
     }
 
     @Override

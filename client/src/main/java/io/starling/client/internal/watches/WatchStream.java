@@ -344,6 +344,10 @@ final class WatchStream extends Link implements Registration.Feed {
     }
 
     private void onReceipt(Receipt receipt) {
+        if (receipt.getEnds()) {
+            onEnded(receipt);
+            return;
+        }
         Sent sent = withoutReceipt.remove();
         KeptQuery query = sent.query;
         Registration registration = query.registration;
@@ -370,6 +374,17 @@ final class WatchStream extends Link implements Registration.Feed {
         registration.acceptedVersion = sent.version;
         registration.idsOnly = sent.idsOnly;
         registration.based = sent.based;
+    }
+
+    /** A later version that is on its way gets a receipt of its own, as a new query. */
+    private void onEnded(Receipt receipt) {
+        ShownResult shown = receipt.getNumber() < byNumber.length ? byNumber[receipt.getNumber()] : null;
+        if (shown != null) {
+            forgetNumber(shown.query);
+            if (receipt.getVersion() == shown.query.askedVersion) {
+                rejections.add(() -> watcher.fail(shown.query, Failure.invalid(receipt.getError())));
+            }
+        }
     }
 
     private void onRejected(Sent sent, Receipt receipt) {

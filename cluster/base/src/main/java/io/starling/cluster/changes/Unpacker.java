@@ -69,7 +69,10 @@ public final class Unpacker {
     private void writeStep(ProtoBuffer to) {
         PackedMember member = change.member();
         switch (change.step()) {
-            case RESET -> to.varintField(Change.RESET_FIELD_NUMBER, 1);
+            case RESET -> {
+                to.varintField(Change.RESET_FIELD_NUMBER, 1);
+                to.append(change.heading());
+            }
             case LEFT -> to.varintField(Change.LEFT_FIELD_NUMBER, change.key());
             case ENTERED -> writeMember(Change.ENTERED_FIELD_NUMBER, member, member, to);
             case MOVED -> writeMember(Change.MOVED_FIELD_NUMBER, member, member, to);

@@ -1,5 +1,7 @@
 package io.starling.cluster.scopes;
 
+import io.starling.model.MapRules;
+import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.MapPort;
@@ -91,8 +93,7 @@ final class RoadQueries implements QueryPort {
             if (map.isEmpty()) {
                 reply.unavailable(regions.unready()
                         .map(Unready::reason)
-                        .orElse("The node does not have the map " + name
-                                + " yet. Try another node, or see `starling maps list`."));
+                        .orElse(MapRules.notYet(name)));
             }
             return map;
         } catch (BadInput unknown) {

@@ -50,6 +50,7 @@ public final class SpaceGateway implements SpacePort {
         accounts = writes.spaces().accounts;
         ofDefault = ports(SpacePrefix.DEFAULT, writes, queries);
         admin.followSpaces(accounts::isDeleted);
+        queries.atlas.follow(admin::maps);
     }
 
     public Ports ofDefault() {

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import io.starling.cluster.queries.roads.Atlas;
 import io.starling.api.v1.Query;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -25,6 +26,8 @@ import java.util.Optional;
  * own copy of every cut, view and warning: see {@link Address#reachesAllQueries}.
  */
 public final class QueryActors implements QueryPort {
+    public final Atlas atlas;
+
     private final List<QueryGateway> actors;
     private final Account ofDefault;
     private final Dealer dealer;
@@ -35,7 +38,9 @@ public final class QueryActors implements QueryPort {
     /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
     public QueryActors(Spawner spawner, int count, long heapBytes, Accounts spaces) {
         var reports = new GatewayReports(count);
-        actors = Commons.among(count, heapBytes).stream()
+        List<Commons> shared = Commons.among(count, heapBytes);
+atlas = shared.get(0).atlas;
+actors = shared.stream()
                 .map(commons -> Relayed.spawn(
                         spawner,
                         Address.slotOfQueries(commons.actor),

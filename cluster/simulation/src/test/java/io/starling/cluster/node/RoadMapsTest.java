@@ -1,5 +1,6 @@
 package io.starling.cluster.node;
 
+import io.starling.api.v1.Receipt;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -66,6 +67,56 @@ class RoadMapsTest {
     }
 
     @Test
+    void standingResultsStayExactAndFreshThroughSplitsAReplacedMapAndALostHost() {
+        start(5);
+        taxis.placeAll(at("a"));
+        assertThat(taxis.put(at("b"), FIRST)).isEqualTo("done");
+        List<Riders> streams = List.of(new Riders(taxis, at("a"), 40, true), new Riders(taxis, at("c"), 40, false));
+        world.network().magnifyRegions(2_000);
+        drive(streams, 80, 100);
+        assertThat(status().getRegionsCount()).isGreaterThan(8);
+        assertThat(taxis.check()).containsExactly(hash(FIRST));
+
+        assertThat(taxis.put(at("a"), SECOND)).isEqualTo("done");
+        drive(streams, 30, 20);
+        assertThat(streams).allSatisfy(riders -> assertThat(riders.maps()).containsExactly(hash(SECOND)));
+        assertThat(streams).allMatch(riders -> riders.stale.isEmpty());
+
+        world.node(status().getLeader().equals("e") ? "d" : "e").powerLoss();
+        drive(streams, 50, 20);
+        taxis.check();
+        assertThat(streams).allMatch(riders -> riders.answered() == 40 && riders.errors.isEmpty());
+    }
+
+    @Test
+    void aSlowSubscriberLearnsOfAReplacedMapAndADeletedOneEndsItsWatches() {
+        start(3);
+        taxis.placeAll(at("a"));
+        assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
+        var riders = new Riders(taxis, at("b"), 10, true);
+        world.runFor(millis(500));
+        riders.backlogBytes = 100 << 20;
+        assertThat(taxis.put(at("a"), SECOND)).isEqualTo("done");
+        for (int step = 0; step < 20; step++) {
+            taxis.drive(at("a"), 50);
+            world.runFor(millis(20));
+        }
+        assertThat(riders.maps()).containsExactly(hash(FIRST));
+        riders.backlogBytes = 0;
+        assertThat(taxis.check()).containsExactly(hash(FIRST), hash(SECOND));
+
+        cluster.nodes.<Boolean>ask(reply -> at("a").maps().delete(Taxis.MAP, 0, reply));
+        world.runFor(millis(2_000));
+        assertThat(riders.errors)
+                .hasSize(10)
+                .allMatch(each -> each.getEnds() && each.getError().contains("there is no map 'city'"));
+        assertThat(status().getNodesList()).allMatch(node -> node.getGateway().getQueries() == 0);
+        riders.walk();
+        world.runFor(millis(200));
+        assertThat(riders.errors).hasSize(11).last().matches(each -> !each.getEnds() && !each.getNoRoom());
+    }
+
+    @Test
     void everyGatewayGoesByAPutOnceItReturns() {
         start(3);
         taxis.placeAll(at("a"));
@@ -129,6 +180,9 @@ class RoadMapsTest {
         taxis.ask(at("d"));
         assertThat(taxis.refusals).hasSize(2).allMatch(words -> words.contains("does not have the map city yet"));
         taxis.refusals.clear();
+        var riders = new Riders(taxis, at("d"), 1, true);
+        world.runFor(millis(200));
+        assertThat(riders.errors).singleElement().matches(Receipt::getNoRoom);
         world.network().tap((from, to, message) -> message);
         world.runFor(millis(18_000));
         taxis.askAndCheck(at("d"));
@@ -263,6 +317,14 @@ class RoadMapsTest {
         cluster = new Disaster(1, nodes);
         world = cluster.world;
         taxis = new Taxis(world, FIRST);
+    }
+
+    private void drive(List<Riders> streams, int steps, int stepMillis) {
+        for (int step = 0; step < steps; step++) {
+            taxis.drive(at("a"), 5);
+            streams.forEach(Riders::walk);
+            world.runFor(millis(stepMillis));
+        }
     }
 
     private Ports at(String node) {

@@ -14,6 +14,10 @@ final class MemberFields {
     int lonE7;
     int latE7;
     double meters;
+
+    /** What a packed member ranks by: its cost by road if it has one, and else its distance. */
+    double rank;
+
     long reported;
     int speedClass;
     boolean marked;
@@ -77,6 +81,7 @@ final class MemberFields {
         lonE7 = member.lonE7;
         latE7 = member.latE7;
         meters = member.meters;
+        rank = meters;
         reported = member.reported;
         speedClass = member.speedClass;
         if (member.stateBytes > 0) {
@@ -88,6 +93,9 @@ final class MemberFields {
             for (field.open(member.bytes(), labelsStart, labelsEnd); field.next(); ) {
                 marked |= field.number() == Member.MARKS_FIELD_NUMBER;
                 including |= field.number() >= Member.FIELDS_FIELD_NUMBER;
+                if (field.number() == Member.ROAD_SECONDS_FIELD_NUMBER || field.number() == Member.ROAD_METERS_FIELD_NUMBER) {
+                    rank = field.doubleValue();
+                }
             }
         }
     }

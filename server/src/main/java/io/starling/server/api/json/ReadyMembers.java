@@ -30,7 +30,7 @@ public final class ReadyMembers {
     private static final int ID_LENGTH = 41;
     private static final int ID = 42;
 
-    /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
+    /** The order of a nearest result: by distance or cost by road, then by the id's UTF-8 bytes. */
     public static final Comparator<byte[]> RANK = (one, other) -> {
         // Distances are not negative, so their bits have their order.
         int nearer = Long.compare((long) LONG.get(one, METERS), (long) LONG.get(other, METERS));
@@ -109,7 +109,7 @@ public final class ReadyMembers {
     private byte[] make(byte[] id, int idStart, int idEnd, byte @Nullable [] sameLabels, boolean measured) {
         made.clear()
                 .fixed64(fields.reported)
-                .fixed64(Double.doubleToRawLongBits(fields.meters + 0.0))
+                .fixed64(Double.doubleToRawLongBits(fields.rank + 0.0))
                 .fixed64((long) fields.lonE7 << Integer.SIZE | Integer.toUnsignedLong(fields.latE7))
                 .fixed64(0)
                 .fixed64(fields.epoch)

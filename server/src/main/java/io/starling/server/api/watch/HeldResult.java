@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.json.RoadJson;
 import io.starling.api.ChangeReader;
 import io.starling.server.api.json.ReadyMembers;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -88,6 +89,11 @@ final class HeldResult {
     int toldCount = ChangeReader.NO_COUNT;
     int count = ChangeReader.NO_COUNT;
 
+    /** For a query by road: the fields of each line that name its map, and those that the reader last had. */
+    byte[] heading = RoadJson.NONE;
+
+    byte[] toldHeading = heading;
+
     private final boolean measured;
     private final ByKey byKey = new ByKey();
     private long memberBytes;
@@ -128,6 +134,7 @@ final class HeldResult {
                 case RESET -> {
                     byKey.values().forEach(member -> onGone(member, news));
                     byKey.clear();
+                    heading = RoadJson.of(ChangeReader.parseHeading(change.heading()));
                 }
                 case LEFT -> onGone(byKey.remove(change.key()), news);
                 case ENTERED -> put(change.key(), ready.entered(change.member(), measured), news);

@@ -40,7 +40,7 @@ final class ResultLines {
             sortOut(result, news);
             if (result.told && result.changes) {
                 writeChanges(result, news, output);
-            } else if (!result.told || !entered.isEmpty() || !moved.isEmpty() || !left.isEmpty()) {
+            } else if (!result.told || isNews(result)) {
                 writeWhole(result, news, output);
             }
             entered.clear();
@@ -49,6 +49,16 @@ final class ResultLines {
         }
         result.told = true;
         result.toldCount = result.count;
+        if (result.heading.length > 0) {
+            result.toldHeading = result.heading;
+        }
+    }
+
+    private boolean isNews(HeldResult result) {
+        return !entered.isEmpty()
+                || !moved.isEmpty()
+                || !left.isEmpty()
+                || !Arrays.equals(result.heading, result.toldHeading);
     }
 
     private void sortOut(HeldResult result, News news) {
@@ -88,7 +98,7 @@ final class ResultLines {
     }
 
     private void writeChanges(HeldResult result, News news, LineOutput output) throws IOException {
-        if (entered.isEmpty() && moved.isEmpty() && left.isEmpty()) {
+        if (!isNews(result)) {
             return;
         }
         start(result, news, output).add(ENTERED);
@@ -110,7 +120,8 @@ final class ResultLines {
                 .add(result.lineStart)
                 .add(digits.array(), 0, digits.size())
                 .add(news.cause.length > 0 ? STALE : FRESH)
-                .add(news.cause);
+                .add(news.cause)
+.add(result.heading);
     }
 
     private static ByteBuilder members(List<byte[]> members, HeldResult result, News news, LineOutput output)

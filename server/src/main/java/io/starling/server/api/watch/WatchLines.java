@@ -187,6 +187,10 @@ final class WatchLines {
 
     private void onReceipt(LineOutput output, Receipt receipt) throws IOException {
         takeUnanswerableSteps(output);
+        if (receipt.getEnds()) {
+            onEnded(output, receipt);
+            return;
+        }
         if (!(nextStep() instanceof Watched watched)) {
             throw new IllegalStateException("The gateway sent a receipt for no watch");
         }
@@ -205,6 +209,14 @@ final class WatchLines {
             tellError(output, lineStart, receipt.getError(), receipt.getNoRoom());
         }
         takeUnanswerableSteps(output);
+    }
+
+    private void onEnded(LineOutput output, Receipt receipt) throws IOException {
+        HeldResult ended = numbered(receipt.getNumber());
+        if (ended != null) {
+            drop(ended.name);
+            tellError(output, ended.lineStart, receipt.getError(), false);
+        }
     }
 
     private void takeUnanswerableSteps(LineOutput output) throws IOException {

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.limits;
 
+import io.starling.cluster.queries.roads.Atlas;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.memory.Share;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Commons {
     }
 
     private static final class Accounts {
+        final Atlas atlas = new Atlas();
         final Map<Room, SharedRoom.Family> rooms = new ConcurrentHashMap<>();
         final Map<Count, AtomicLong> counts = new ConcurrentHashMap<>();
         final Map<Buffer, AtomicLongArray> buffers = new ConcurrentHashMap<>();
@@ -52,6 +54,8 @@ public final class Commons {
     /** The most that the node's heap can hold, of which queries get shares. */
     public final long heapBytes;
 
+    public final Atlas atlas;
+
     private final Accounts accounts;
 
     private Commons(int actor, int actors, long heapBytes, Accounts accounts) {
@@ -59,6 +63,7 @@ public final class Commons {
         this.actors = actors;
         this.heapBytes = heapBytes;
         this.accounts = accounts;
+        atlas = accounts.atlas;
     }
 
     /** Returns one for each actor. */

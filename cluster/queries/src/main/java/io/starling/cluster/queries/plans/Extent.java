@@ -73,6 +73,9 @@ public record Extent(
                 if (nearest.hasWithin()) {
                     known.getNearestBuilder().setWithin(nearest.getWithin());
                 }
+                if (nearest.hasRoad()) { // No span is below the great circle.
+                    known.getNearestBuilder().setRoad(nearest.getRoad());
+                }
                 if (nearest.hasMaxMeters()) {
                     known.getNearestBuilder().setMaxMeters(nearest.getMaxMeters());
                 }

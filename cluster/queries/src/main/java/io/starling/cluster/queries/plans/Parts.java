@@ -116,7 +116,7 @@ final class Parts {
         Search search = plan.search;
         install.part = table.id(part);
         install.region = table.route(part).region;
-        install.lean = plan.audience.takesLeanMoves();
+        install.lean = plan.audience.takesLeanMoves() && !search.byRoad; // A cost travels with the state.
         plan.namesLeavers = plan.parts > 1 && !search.isNearest() && !search.counts;
         install.namesLeavers = plan.namesLeavers;
         install.urgent = plan.urgent;

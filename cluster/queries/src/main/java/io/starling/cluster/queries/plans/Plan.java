@@ -1,5 +1,8 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.model.geo.Degrees;
+import io.starling.cluster.port.Encodings;
+import io.starling.api.v1.Query;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.timeline.Reported;
 import io.starling.model.Invariant;
@@ -159,6 +162,13 @@ public abstract class Plan {
     /** What it takes in memory. */
     public final long bytes() {
         return chargedBytes;
+    }
+
+    /** A nearest query as its hosts have it. */
+    public final Query definition() {
+        Query.Builder query = Encodings.parse(Query.parser(), search.encoded).toBuilder();
+        query.getNearestBuilder().setLon(Degrees.fromE7(lonE7)).setLat(Degrees.fromE7(latE7));
+        return query.build();
     }
 
     public final int weight() {

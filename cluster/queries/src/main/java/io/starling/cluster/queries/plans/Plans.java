@@ -108,6 +108,17 @@ public final class Plans implements Hosts.Listener {
         start(plan, request.lastMeters());
     }
 
+    /** Gives a nearest plan another search for the same place. Its reader's result holds until the reset that follows. */
+    public void redefine(Plan plan, Request request) {
+        if (plan.state() != Plan.State.IDLE && plan.state() != Plan.State.RESTING && publisher.interrupt(plan, Upset.MOVED)) {
+            placer.clear(plan, Plan.State.WAITING);
+        }
+        plan.search = request.search();
+        plan.exactAt = 0;
+        plan.idealMeters = Math.min(plan.idealMeters, plan.search.limitMeters);
+        plan.charge();
+    }
+
     /** Lets a plan that was left behind go on from what its reader holds. */
     public void resume(Plan plan) {
         start(plan, 0);

@@ -125,13 +125,17 @@ final class Reach {
         plan.idealMeters = Math.min(plan.search.limitMeters, meters > 0 ? meters : UNKNOWN_METERS);
     }
 
-    /** Its own reach holds unless it goes far. A guard stays where it was, and guards as much less as the query has gone. */
+    /**
+     * Its own reach holds unless it goes far. A guard stays where it was, and guards as much less as the query has gone. By
+     * road it guards nothing, since a step may change every way.
+     */
     void move(Plan plan, PartTable table, int lonE7, int latE7) {
         double meters = Sphere.meters(plan.lonE7, plan.latE7, lonE7, latE7);
         double limitMeters = plan.search.limitMeters;
         for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
             table.displace(part);
-            table.setReachMeters(part, Math.min(limitMeters, table.reachMeters(part)) - meters - ROUNDING_METERS);
+            double left = Math.min(limitMeters, table.reachMeters(part)) - meters - ROUNDING_METERS;
+            table.setReachMeters(part, plan.search.byRoad ? -ROUNDING_METERS : left);
         }
         if (meters > Math.max(UNKNOWN_METERS, plan.idealMeters)) {
             start(plan, lonE7, latE7, 0);

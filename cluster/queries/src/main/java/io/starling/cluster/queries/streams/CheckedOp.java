@@ -1,5 +1,9 @@
 package io.starling.cluster.queries.streams;
 
+import io.starling.cluster.queries.roads.RoadQuery;
+import io.starling.cluster.queries.roads.Atlas;
+import io.starling.model.MapRules;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
 import io.starling.cluster.queries.plans.Request;
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number a watch's version, or a ping's token
  * @param since a watch's, or with a ping how many frames the subscriber has read
+ * @param road set if the request is by road
+ * @param lacksMap whether the error is only that the node does not have the watch's map yet
  */
 record CheckedOp(
         WatchOp.OpCase kind,
@@ -22,27 +28,38 @@ record CheckedOp(
         long number,
         long since,
         @Nullable Request request,
+        @Nullable RoadQuery road,
         String error,
+        boolean lacksMap,
         long arrivedNanos) {
 
     /** Runs on the subscriber's thread. */
-    static CheckedOp of(Account space, WatchOp op, Searches searches, long nowNanos) {
+    static CheckedOp of(Account space, WatchOp op, Searches searches, Atlas atlas, long nowNanos) {
         if (!op.hasWatch()) {
-            return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), op.getFramesRead(), null, "", nowNanos);
+            return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), op.getFramesRead(), null, null, "", false, nowNanos);
         }
         Watch watch = op.getWatch();
         Request request = null;
+        RoadQuery road = null;
         String error = "";
+        boolean lacksMap = false;
         try {
             QueryRules.check(watch);
-            request = searches.of(SpacePrefix.query(space.number, watch.getQuery()), watch.getMoves())
+            Query query = watch.getQuery();
+            if (query.getNearest().hasRoad()) {
+                String name = query.getNearest().getRoad().getMap();
+                road = atlas.find(space.number, name).map(map -> new RoadQuery(watch.getQuery(), map)).orElse(null);
+                lacksMap = road == null;
+                error = lacksMap ? MapRules.notYet(name) : "";
+            }
+            request = lacksMap ? null : searches.of(SpacePrefix.query(space.number, road == null ? query : road.forRegions), watch.getMoves())
                     .withLastMeters(watch.getLastMeters());
         } catch (BadInput e) {
             error = e.getMessage();
         }
         // A gateway hears of a deletion late, so the old space's results have snapshots of the new one's time too.
         long since = space.mayHaveForerunner ? 0 : watch.getSince();
-        return new CheckedOp(op.getOpCase(), watch.getName(), watch.getVersion(), since, request, error, nowNanos);
+        return new CheckedOp(op.getOpCase(), watch.getName(), watch.getVersion(), since, request, road, error, lacksMap, nowNanos);
     }
 
     long heapBytes() {

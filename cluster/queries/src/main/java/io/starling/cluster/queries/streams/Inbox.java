@@ -47,7 +47,7 @@ final class Inbox implements QueryPort.Stream {
         long bytes = 0;
         boolean onlyPings = true;
         for (WatchOp op : request.getOpsList()) {
-            CheckedOp operation = CheckedOp.of(account, op, streams.searches, nowNanos);
+            CheckedOp operation = CheckedOp.of(account, op, streams.searches, streams.atlas, nowNanos);
             checked.add(operation);
             bytes += operation.heapBytes();
             onlyPings &= op.hasPing();

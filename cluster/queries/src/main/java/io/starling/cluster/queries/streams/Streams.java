@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.streams;
 
+import io.starling.cluster.queries.roads.Atlas;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.GatewayStatus;
@@ -51,6 +52,8 @@ public final class Streams {
 
     final Mailbox mailbox;
     final Searches searches;
+    final Atlas atlas;
+    final MapChanges mapChanges;
 
     private final Env env;
     private final Timeline timeline;
@@ -87,6 +90,8 @@ public final class Streams {
                 plans,
                 commons.room(Commons.Room.STANDING_QUERIES, env.room(), HEAP_PARTS_FOR_QUERIES),
                 commons.count(Commons.Count.STANDING_QUERIES));
+        atlas = commons.atlas;
+        mapChanges = new MapChanges(atlas, plans, watches, env.nanos());
         long resultBytes = commons.heapBytes / HEAP_PARTS_FOR_HELD_RESULTS;
         spares = new HeldResults.Spares(commons.share(Commons.Buffer.HELD_RESULTS, resultBytes));
         lateShared = new LateResults.Shared(commons.share(Commons.Buffer.LATE_RESULTS, resultBytes));
@@ -113,6 +118,7 @@ public final class Streams {
     }
 
     public void onCut() {
+        mapChanges.review(env.nanos());
         ready.clear();
         waiting.removeIf(stream ->
                 stream.operations.isEmpty() && stream.leftBehind.isEmpty() && barrier.hasPassed(stream.openedNanos));

@@ -1,5 +1,8 @@
 package io.starling.cluster.queries.streams;
 
+import io.starling.cluster.queries.roads.RoadResults;
+import io.starling.cluster.queries.roads.RoadQuery;
+import io.starling.api.ChangeBuffer;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
@@ -57,6 +60,8 @@ final class WatchStream implements Audience {
     private final Map<String, StandingQuery> byName = new HashMap<>();
     private final List<@Nullable StandingQuery> byNumber = new ArrayList<>();
     private final IntArrayList freeNumbers = new IntArrayList(0);
+
+    private @Nullable RoadResults roads;
 
     WatchStream(Streams all, Outlet outlet, Inbox inbox, Timeline timeline, long nowNanos) {
         this.all = all;
@@ -118,8 +123,26 @@ final class WatchStream implements Audience {
         }
     }
 
+    RoadResults roads() {
+        if (roads == null) {
+            roads = new RoadResults();
+        }
+        return roads;
+    }
+
+    /** Takes null for a query that is not by road. */
+    void rankBy(StandingQuery query, @Nullable RoadQuery road) {
+        if (road != null) {
+            all.mapChanges.add(this);
+            roads().put(query.number, road);
+        } else if (roads != null) {
+            roads.remove(query.number);
+        }
+    }
+
     void remove(StandingQuery query) {
         forget(query);
+        rankBy(query, null);
         byName.remove(query.name);
         byNumber.set(query.number, null);
         freeNumbers.add(query.number);
@@ -142,7 +165,16 @@ final class WatchStream implements Audience {
         if (more) {
             coverage.gaps.onPiece(number);
         }
-        progression.add(number, snapshot, change, offset, length, more, first);
+        add(number, snapshot, change, offset, length, more, first);
+    }
+
+    private void add(int number, long snapshot, byte[] change, int offset, int length, boolean more, boolean first) {
+        if (roads != null && roads.has(number)) {
+            ChangeBuffer withCosts = roads.convert(number, snapshot, change, offset, length);
+            progression.add(number, snapshot, withCosts.array(), 0, withCosts.size(), more, first);
+        } else {
+            progression.add(number, snapshot, change, offset, length, more, first);
+        }
         onResult();
     }
 
@@ -156,7 +188,7 @@ final class WatchStream implements Audience {
         return !closed && !outlet.isSlow() && (outlet.hasNews() || !touched.isEmpty());
     }
 
-    private void onResult() {
+    void onResult() {
         if (!listed) {
             all.onNews(this);
         }
@@ -174,8 +206,7 @@ final class WatchStream implements Audience {
 
     @Override
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
-        progression.add(number, snapshot, change, offset, length, false, false);
-        onResult();
+        add(number, snapshot, change, offset, length, false, false);
     }
 
     @Override

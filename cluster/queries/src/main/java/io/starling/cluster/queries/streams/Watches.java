@@ -56,9 +56,10 @@ final class Watches {
             query.version = op.number();
             plans.open(query, request, op.since());
             stream.forget(query);
+            stream.rankBy(query, op.road());
             receipt.setNumber(query.number);
         }
-        stream.outlet.add(receipt.setNoRoom(fault.isEmpty() && !error.isEmpty()).build());
+        stream.outlet.add(receipt.setNoRoom(op.lacksMap() || (fault.isEmpty() && !error.isEmpty())).build());
     }
 
     void unwatch(WatchStream stream, String name) {
@@ -67,6 +68,19 @@ final class Watches {
             release(query);
             stream.remove(query);
         }
+    }
+
+    /** Drops a running query, and tells its subscriber why. */
+    void end(StandingQuery query, String error) {
+        unwatch(query.stream, query.name);
+        query.stream.outlet.add(Receipt.newBuilder()
+                .setName(query.name)
+                .setVersion(query.version)
+                .setNumber(query.number)
+                .setError(error)
+                .setEnds(true)
+                .build());
+        query.stream.onResult();
     }
 
     /** Gives a query that was left behind a plan again. */

@@ -1,5 +1,6 @@
-package io.starling.cluster.scopes;
+package io.starling.cluster.queries.roads;
 
+import io.starling.roads.Spans;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Member;
@@ -16,31 +17,33 @@ import io.starling.roads.Snapper;
 
 /**
  * One query by road, on one map. Inside the cluster it is a nearest query that names the map by its hash, and whose
- * distances are {@linkplain Metric#span spans}. So its plan is made, certified and failed over like any other.
+ * distances are {@linkplain Spans spans}. So its plan is made, certified and failed over like any other.
  */
-final class RoadQuery {
-    final Query forRegions;
+public final class RoadQuery {
+    public final Query forRegions;
 
-    private final Metric metric;
-    private final int lonE7;
-    private final int latE7;
-    private final boolean offRoad;
+    final Basis basis;
 
-    RoadQuery(Query query, RoadMap map) {
+    final int lonE7;
+    final int latE7;
+
+    /** Takes a valid query. */
+    public RoadQuery(Query query, RoadMap map) {
         Query.Builder tied = query.toBuilder();
         Nearest.Builder nearest = tied.getNearestBuilder();
-        metric = new Metric(map, nearest.getRoad());
+        var metric = new Metric(map, nearest.getRoad());
         lonE7 = Degrees.toE7(nearest.getLon());
         latE7 = Degrees.toE7(nearest.getLat());
-        offRoad = new Snapper(map).ofRider(lonE7, latE7).length == 0;
-        nearest.setMaxMeters(offRoad ? 0 : metric.span(metric.most))
+        boolean offRoad = new Snapper(map).ofRider(lonE7, latE7).length == 0;
+        basis = new Basis(nearest.getRoad().getMap(), map.hash(), nearest.getRoad().getBy() == Road.By.SECONDS, offRoad);
+        nearest.setMaxMeters(offRoad ? 0 : metric.mostSpan())
                 .getRoadBuilder()
                 .setMap(RoadMap.text(map.hash()));
         forRegions = tied.build();
     }
 
     /** Each part is converted on the thread that asks for it. */
-    Answers forCaller(Answers parts) {
+    public Answers forCaller(Answers parts) {
         return new Answers() {
             @Override
             public long heldBytes() {
@@ -57,7 +60,7 @@ final class RoadQuery {
                 Answer.Builder part = Encodings.parse(Answer.parser(), parts.next()).toBuilder();
                 part.getMembersBuilderList().forEach(RoadQuery.this::convert);
                 return part.setMap(forRegions.getNearest().getRoad().getMap())
-                        .setOffRoad(offRoad)
+                        .setOffRoad(basis.offRoad())
                         .build()
                         .toByteString();
             }
@@ -65,8 +68,8 @@ final class RoadQuery {
     }
 
     private void convert(Member.Builder member) {
-        double cost = metric.cost(member.getMeters()) / 1000.0;
-        if (forRegions.getNearest().getRoad().getBy() == Road.By.SECONDS) {
+        double cost = Basis.cost(member.getMeters());
+        if (basis.timed()) {
             member.setRoadSeconds(cost);
         } else {
             member.setRoadMeters(cost);
