@@ -1,8 +1,8 @@
 package io.starling.api;
 
-import com.google.protobuf.WireFormat;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.starling.api;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.function.IntFunction;

@@ -93,7 +93,9 @@ public class Members {
 
     /** Whether a reset names just these members, and unless only ids count, with the same fields. */
     public final boolean equalsReset(ChangeList changes, int index, boolean idsOnly) {
-        if (changes.entryCount(index) != size || changes.count(index) != count() || !changes.heading(index).equals(heading)) {
+        if (changes.entryCount(index) != size
+                || changes.count(index) != count()
+                || !changes.heading(index).equals(heading)) {
             return false;
         }
         for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {

@@ -1,33 +1,33 @@
 package io.starling.cli;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
-import java.util.Objects;
-import java.net.http.WebSocket;
-import io.starling.client.QueryResult;
-import io.starling.client.StarlingException;
-import io.starling.client.Changes;
-import io.starling.client.StandingQuery;
-import io.starling.client.WatchListener;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.Member;
 import io.starling.cli.maps.RiverTown;
+import io.starling.client.Changes;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
+import io.starling.client.QueryResult;
+import io.starling.client.StandingQuery;
 import io.starling.client.StarlingClient;
+import io.starling.client.StarlingException;
+import io.starling.client.WatchListener;
 import io.starling.client.Writes;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.WebSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Road maps through the commands, HTTP and the Java client. */
@@ -102,22 +102,29 @@ class MapsIT extends EndToEnd {
                 .buildAsync(URI.create("ws://127.0.0.1:" + starling.port + "/v1/watch"), new WebSocket.Listener() {
                     @Override
                     public CompletionStage<?> onText(WebSocket from, CharSequence text, boolean last) {
-                        text.toString().lines().filter(line -> line.contains("\"rider\"") && !line.contains("progress")).forEach(lines::add);
+                        text.toString()
+                                .lines()
+                                .filter(line -> line.contains("\"rider\"") && !line.contains("progress"))
+                                .forEach(lines::add);
                         return WebSocket.Listener.super.onText(from, text, last);
                     }
                 })
                 .join();
-        socket.sendText(("{'op':'watch','query':'rider'," + QUERY.substring(1)).replace('\'', '"'), true).join();
+        socket.sendText(("{'op':'watch','query':'rider'," + QUERY.substring(1)).replace('\'', '"'), true)
+                .join();
         try (var client = StarlingClient.connect(ClientOptions.servers("127.0.0.1:" + starling.port))) {
             client.watch("rider", Queries.quickest(13.002, 52, 5, "city", 600).build(), listener);
             var first = (QueryResult) next(heard);
             assertThat(first.members()).extracting(Member::getId).containsExactly("along", "across");
             assertThat(next(lines)).contains("accepted");
-            assertThat(next(lines)).containsPattern("\"map\":\"" + first.map() + "\".*along.*\"roadMeters\":273\\.8.*across");
+            assertThat(next(lines))
+                    .containsPattern("\"map\":\"" + first.map() + "\".*along.*\"roadMeters\":273\\.8.*across");
 
-            assertThat(call("PUT", "/v1/maps/city", Files.readAllBytes(folder.resolve("foot.map")))).startsWith("200");
+            assertThat(call("PUT", "/v1/maps/city", Files.readAllBytes(folder.resolve("foot.map"))))
+                    .startsWith("200");
             var second = (QueryResult) next(heard);
-            assertThat(second.members().get(0).getRoadSeconds()).isGreaterThan(first.members().get(0).getRoadSeconds());
+            assertThat(second.members().get(0).getRoadSeconds())
+                    .isGreaterThan(first.members().get(0).getRoadSeconds());
             assertThat(call("GET", "/v1/maps", new byte[0])).contains("\"profile\":\"foot\"", second.map());
             assertThat(next(lines)).contains(second.map());
 

@@ -1,18 +1,18 @@
 package io.starling.index;
 
-import java.util.HashMap;
-import io.starling.roads.Snapper;
-import io.starling.roads.Tree;
-import io.starling.api.v1.Nearest;
 import io.starling.api.Members;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
 import io.starling.roads.RoadMap;
 import io.starling.roads.RoadOracle;
+import io.starling.roads.Snapper;
 import io.starling.roads.Town;
+import io.starling.roads.Tree;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 

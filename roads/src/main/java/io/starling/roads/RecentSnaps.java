@@ -33,7 +33,8 @@ public final class RecentSnaps {
     /** As {@link Snapper#ofObject}. */
     public long ofObject(Snapper snapper, long place, int speedMicros, int headingE7) {
         // An entry that was never written has no such bit.
-        long heading = 1L << Integer.SIZE | Integer.toUnsignedLong(Snapper.heading(snapper.map, speedMicros, headingE7));
+        long heading =
+                1L << Integer.SIZE | Integer.toUnsignedLong(Snapper.heading(snapper.map, speedMicros, headingE7));
         int at = WORDS * ((int) HashCommon.mix(place) & mask);
         long snap = words[at];
         long mixed = HashCommon.murmurHash3(snap);

@@ -1,9 +1,9 @@
 package io.starling.roads;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.IntBuffer;
 
 /**

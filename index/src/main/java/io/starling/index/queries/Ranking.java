@@ -1,7 +1,5 @@
 package io.starling.index.queries;
 
-import io.starling.roads.Snapper;
-import java.lang.ref.WeakReference;
 import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
@@ -11,6 +9,8 @@ import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
+import io.starling.roads.Snapper;
+import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.function.IntFunction;
 
@@ -174,7 +174,7 @@ final class Ranking implements ChangeWriter.Ruler {
         if (heedsMotion(row)) {
             if (isByRoad(row)) {
                 RoadRuler ruler = ruler(row);
-return ruler.meters(snapperFor(ruler), place, motion);
+                return ruler.meters(snapperFor(ruler), place, motion);
             }
             Motion.project(place, motion, Double.longBitsToDouble(words[row + SECONDS]), projection);
             lonE7 = projection.lonE7();

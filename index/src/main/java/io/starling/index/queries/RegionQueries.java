@@ -1,7 +1,5 @@
 package io.starling.index.queries;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.index.labels.LabelFilter;
@@ -17,7 +15,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +125,8 @@ public final class RegionQueries {
     /** Takes a nearest query with a {@code road}, whose {@code maxMeters} is a span. */
     public int watch(Query source, RoadMap map, double reachMeters, long tag) {
         int handle = watch(source, null, reachMeters, true, tag);
-        ((NearestQuery) table.of(handle)).rankBy(MapUsers.newRuler(mapUsers, map, source.getNearest().getRoad(), room));
+        ((NearestQuery) table.of(handle))
+                .rankBy(MapUsers.newRuler(mapUsers, map, source.getNearest().getRoad(), room));
         return handle;
     }
 

@@ -1,6 +1,5 @@
 package io.starling.index.queries;
 
-import io.starling.roads.Spans;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
@@ -8,6 +7,7 @@ import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
 import io.starling.roads.Metric;
 import io.starling.roads.Snap;
+import io.starling.roads.Spans;
 import io.starling.roads.Tree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

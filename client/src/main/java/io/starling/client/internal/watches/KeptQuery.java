@@ -1,7 +1,7 @@
 package io.starling.client.internal.watches;
 
-import io.starling.api.v1.Change;
 import io.starling.api.Members;
+import io.starling.api.v1.Change;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.Watch;
@@ -137,7 +137,14 @@ final class KeptQuery extends StandingQuery {
         record Copy(long version, long snapshot, boolean stale, Members members) {}
         Copy copy = read(watcher -> new Copy(shownVersion, through(), isStaleAt(watcher.floors()), shown.copy()));
         Change heading = copy.members.heading();
-        return new QueryResult(copy.version, copy.snapshot, copy.stale, copy.members.ranked(), copy.members.size(), heading.getMap(), heading.getOffRoad());
+        return new QueryResult(
+                copy.version,
+                copy.snapshot,
+                copy.stale,
+                copy.members.ranked(),
+                copy.members.size(),
+                heading.getMap(),
+                heading.getOffRoad());
     }
 
     @Override

@@ -1,14 +1,14 @@
 package io.starling.cluster.scopes;
 
-import io.starling.model.MapRules;
-import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Unready;
+import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.model.BadInput;
+import io.starling.model.MapRules;
 import io.starling.roads.RoadMap;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -91,9 +91,7 @@ final class RoadQueries implements QueryPort {
         try {
             Optional<RoadMap> map = maps.find(name);
             if (map.isEmpty()) {
-                reply.unavailable(regions.unready()
-                        .map(Unready::reason)
-                        .orElse(MapRules.notYet(name)));
+                reply.unavailable(regions.unready().map(Unready::reason).orElse(MapRules.notYet(name)));
             }
             return map;
         } catch (BadInput unknown) {

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries;
 
-import io.starling.cluster.queries.roads.Atlas;
 import io.starling.api.v1.Query;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -13,6 +12,7 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.roads.Atlas;
 import io.starling.cluster.relay.Relayed;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.Accounts;
@@ -39,8 +39,8 @@ public final class QueryActors implements QueryPort {
     public QueryActors(Spawner spawner, int count, long heapBytes, Accounts spaces) {
         var reports = new GatewayReports(count);
         List<Commons> shared = Commons.among(count, heapBytes);
-atlas = shared.get(0).atlas;
-actors = shared.stream()
+        atlas = shared.get(0).atlas;
+        actors = shared.stream()
                 .map(commons -> Relayed.spawn(
                         spawner,
                         Address.slotOfQueries(commons.actor),

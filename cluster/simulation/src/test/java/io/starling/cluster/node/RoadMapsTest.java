@@ -1,6 +1,5 @@
 package io.starling.cluster.node;
 
-import io.starling.api.v1.Receipt;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
 import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Space;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Ports;

@@ -93,7 +93,8 @@ final class MemberFields {
             for (field.open(member.bytes(), labelsStart, labelsEnd); field.next(); ) {
                 marked |= field.number() == Member.MARKS_FIELD_NUMBER;
                 including |= field.number() >= Member.FIELDS_FIELD_NUMBER;
-                if (field.number() == Member.ROAD_SECONDS_FIELD_NUMBER || field.number() == Member.ROAD_METERS_FIELD_NUMBER) {
+                if (field.number() == Member.ROAD_SECONDS_FIELD_NUMBER
+                        || field.number() == Member.ROAD_METERS_FIELD_NUMBER) {
                     rank = field.doubleValue();
                 }
             }

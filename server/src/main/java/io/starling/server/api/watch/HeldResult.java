@@ -1,8 +1,8 @@
 package io.starling.server.api.watch;
 
-import io.starling.server.api.json.RoadJson;
 import io.starling.api.ChangeReader;
 import io.starling.server.api.json.ReadyMembers;
+import io.starling.server.api.json.RoadJson;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;

@@ -121,7 +121,7 @@ final class ResultLines {
                 .add(digits.array(), 0, digits.size())
                 .add(news.cause.length > 0 ? STALE : FRESH)
                 .add(news.cause)
-.add(result.heading);
+                .add(result.heading);
     }
 
     private static ByteBuilder members(List<byte[]> members, HeldResult result, News news, LineOutput output)

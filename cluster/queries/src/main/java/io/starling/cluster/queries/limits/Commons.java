@@ -1,8 +1,8 @@
 package io.starling.cluster.queries.limits;
 
-import io.starling.cluster.queries.roads.Atlas;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.memory.Share;
+import io.starling.cluster.queries.roads.Atlas;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,12 +1,12 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.model.geo.Degrees;
-import io.starling.cluster.port.Encodings;
 import io.starling.api.v1.Query;
+import io.starling.cluster.port.Encodings;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.timeline.Reported;
 import io.starling.model.Invariant;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Degrees;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

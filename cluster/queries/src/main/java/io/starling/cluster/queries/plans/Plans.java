@@ -110,7 +110,9 @@ public final class Plans implements Hosts.Listener {
 
     /** Gives a nearest plan another search for the same place. Its reader's result holds until the reset that follows. */
     public void redefine(Plan plan, Request request) {
-        if (plan.state() != Plan.State.IDLE && plan.state() != Plan.State.RESTING && publisher.interrupt(plan, Upset.MOVED)) {
+        if (plan.state() != Plan.State.IDLE
+                && plan.state() != Plan.State.RESTING
+                && publisher.interrupt(plan, Upset.MOVED)) {
             placer.clear(plan, Plan.State.WAITING);
         }
         plan.search = request.search();

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.roads;
 
-import io.starling.roads.Spans;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Member;
@@ -14,6 +13,7 @@ import io.starling.model.geo.Sphere;
 import io.starling.roads.Metric;
 import io.starling.roads.RoadMap;
 import io.starling.roads.Snapper;
+import io.starling.roads.Spans;
 
 /**
  * One query by road, on one map. Inside the cluster it is a nearest query that names the map by its hash, and whose
@@ -35,10 +35,9 @@ public final class RoadQuery {
         lonE7 = Degrees.toE7(nearest.getLon());
         latE7 = Degrees.toE7(nearest.getLat());
         boolean offRoad = new Snapper(map).ofRider(lonE7, latE7).length == 0;
-        basis = new Basis(nearest.getRoad().getMap(), map.hash(), nearest.getRoad().getBy() == Road.By.SECONDS, offRoad);
-        nearest.setMaxMeters(offRoad ? 0 : metric.mostSpan())
-                .getRoadBuilder()
-                .setMap(RoadMap.text(map.hash()));
+        basis = new Basis(
+                nearest.getRoad().getMap(), map.hash(), nearest.getRoad().getBy() == Road.By.SECONDS, offRoad);
+        nearest.setMaxMeters(offRoad ? 0 : metric.mostSpan()).getRoadBuilder().setMap(RoadMap.text(map.hash()));
         forRegions = tied.build();
     }
 

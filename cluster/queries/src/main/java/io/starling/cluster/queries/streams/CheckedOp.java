@@ -1,15 +1,15 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.roads.RoadQuery;
-import io.starling.cluster.queries.roads.Atlas;
-import io.starling.model.MapRules;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
+import io.starling.cluster.queries.roads.Atlas;
+import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.cluster.spaces.Account;
 import io.starling.model.BadInput;
+import io.starling.model.MapRules;
 import io.starling.model.QueryRules;
 import io.starling.model.SpacePrefix;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ record CheckedOp(
     /** Runs on the subscriber's thread. */
     static CheckedOp of(Account space, WatchOp op, Searches searches, Atlas atlas, long nowNanos) {
         if (!op.hasWatch()) {
-            return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), op.getFramesRead(), null, null, "", false, nowNanos);
+            return new CheckedOp(
+                    op.getOpCase(), op.getUnwatch(), op.getPing(), op.getFramesRead(), null, null, "", false, nowNanos);
         }
         Watch watch = op.getWatch();
         Request request = null;
@@ -48,18 +49,25 @@ record CheckedOp(
             Query query = watch.getQuery();
             if (query.getNearest().hasRoad()) {
                 String name = query.getNearest().getRoad().getMap();
-                road = atlas.find(space.number, name).map(map -> new RoadQuery(watch.getQuery(), map)).orElse(null);
+                road = atlas.find(space.number, name)
+                        .map(map -> new RoadQuery(watch.getQuery(), map))
+                        .orElse(null);
                 lacksMap = road == null;
                 error = lacksMap ? MapRules.notYet(name) : "";
             }
-            request = lacksMap ? null : searches.of(SpacePrefix.query(space.number, road == null ? query : road.forRegions), watch.getMoves())
-                    .withLastMeters(watch.getLastMeters());
+            request = lacksMap
+                    ? null
+                    : searches.of(
+                                    SpacePrefix.query(space.number, road == null ? query : road.forRegions),
+                                    watch.getMoves())
+                            .withLastMeters(watch.getLastMeters());
         } catch (BadInput e) {
             error = e.getMessage();
         }
         // A gateway hears of a deletion late, so the old space's results have snapshots of the new one's time too.
         long since = space.mayHaveForerunner ? 0 : watch.getSince();
-        return new CheckedOp(op.getOpCase(), watch.getName(), watch.getVersion(), since, request, road, error, lacksMap, nowNanos);
+        return new CheckedOp(
+                op.getOpCase(), watch.getName(), watch.getVersion(), since, request, road, error, lacksMap, nowNanos);
     }
 
     long heapBytes() {

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.roads.Atlas;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.GatewayStatus;
@@ -13,6 +12,7 @@ import io.starling.cluster.queries.limits.Commons;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
+import io.starling.cluster.queries.roads.Atlas;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.timeline.Timeline;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;

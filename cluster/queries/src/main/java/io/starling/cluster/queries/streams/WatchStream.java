@@ -1,13 +1,13 @@
 package io.starling.cluster.queries.streams;
 
-import io.starling.cluster.queries.roads.RoadResults;
-import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.api.ChangeBuffer;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Touched;
+import io.starling.cluster.queries.roads.RoadQuery;
+import io.starling.cluster.queries.roads.RoadResults;
 import io.starling.cluster.timeline.Timeline;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;

@@ -59,7 +59,8 @@ final class Watches {
             stream.rankBy(query, op.road());
             receipt.setNumber(query.number);
         }
-        stream.outlet.add(receipt.setNoRoom(op.lacksMap() || (fault.isEmpty() && !error.isEmpty())).build());
+        stream.outlet.add(receipt.setNoRoom(op.lacksMap() || (fault.isEmpty() && !error.isEmpty()))
+                .build());
     }
 
     void unwatch(WatchStream stream, String name) {
