@@ -13,9 +13,7 @@ import io.starling.cluster.wire.SieveQuestion;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,16 +86,13 @@ public final class Sieve {
     private final Map<String, Window> windows = new TreeMap<>();
     private final Map<Long, Asked> asked = new LinkedHashMap<>();
 
-    /** For each way of asking, the number of its last find. The newest is asked first. */
-    private final Map<Address, Long> finds = new HashMap<>();
-
+    private final SieveWays choice;
     private final Map<Address, SieveMessage.Builder> questions = new LinkedHashMap<>();
     /** Questions that are put once, oldest first. */
     private final Long2ObjectLinkedOpenHashMap<Question> singles = new Long2ObjectLinkedOpenHashMap<>();
 
     private Consumer<Question> onFound = question -> {};
     private double messages = MOST_SAVED_MESSAGES;
-    private long found;
     private long lastToken;
 
     /** @param copies gives the nodes that keep a shard */
@@ -107,6 +102,7 @@ public final class Sieve {
         this.copies = copies;
         this.growthLimit = growthLimit;
         agent = new Address(env.self().node(), Address.AGENT);
+        choice = new SieveWays(agent);
         lastToken = env.incarnation();
     }
 
@@ -156,6 +152,8 @@ public final class Sieve {
 
     /** Returns whether a ticket has closed. */
     public boolean onFindings(Address from, SieveMessage findings) {
+        Address way = from.slot() == Address.LEDGER ? from : agent;
+        choice.onAnswer(way);
         for (MissingWrite missing : findings.getMissingList()) {
             singles.remove(missing.getToken());
             Asked each = asked.get(missing.getToken());
@@ -177,7 +175,7 @@ public final class Sieve {
                 onFound.accept(question);
                 closed |= question.ticket().isClosed();
                 earn(1.0 / FINDS_PER_MESSAGE);
-                finds.put(from.slot() == Address.LEDGER ? from : agent, ++found);
+                choice.onFind(way);
             }
         }
         counts.forEach((window, count) -> {
@@ -233,7 +231,7 @@ public final class Sieve {
 
     /** Asks all copies, so that one which is lost or behind costs no time. */
     private void probe(Asked about) {
-        boolean isUnanswered = env.nanos() - about.answeredNanos >= 2 * TICK_NANOS;
+        boolean isUnanswered = env.nanos() - about.answeredNanos >= SieveWays.SILENT_NANOS;
         waysFor(about.question).stream()
                 .filter(way -> isUnanswered || !way.equals(agent))
                 .forEach(way -> ask(way, about));
@@ -244,7 +242,7 @@ public final class Sieve {
     }
 
     private Address best(List<Address> ways) {
-        return Collections.max(ways, Comparator.comparing(way -> finds.getOrDefault(way, 0L)));
+        return choice.best(ways, env.nanos());
     }
 
     private List<Address> waysFor(Question question) {
@@ -281,6 +279,7 @@ public final class Sieve {
         for (var each = questions.entrySet().iterator(); each.hasNext() && messages >= 1; messages--) {
             Map.Entry<Address, SieveMessage.Builder> first = each.next();
             put(env, first.getKey(), first.getValue());
+            choice.onAsked(first.getKey(), env.nanos());
             each.remove();
         }
     }
