@@ -167,6 +167,7 @@
               <configurationParameters>
                 junit.jupiter.execution.parallel.enabled = ${tests.inThreads}
                 junit.jupiter.execution.parallel.mode.default = concurrent
+                junit.jupiter.testclass.order.default = org.junit.jupiter.api.ClassOrderer$OrderAnnotation
               </configurationParameters>
             </properties>
           </configuration>
