@@ -114,6 +114,12 @@ export class Starling {
     return parseLines((await this.#fetch('/v1/fences'))!.toString());
   }
 
+  /** Those whose shape holds the place, by name, whatever their filters. */
+  async fencesAt(lon: number, lat: number): Promise<Fence[]> {
+    const place = new URLSearchParams({ lon: `${lon}`, lat: `${lat}` });
+    return parseLines((await this.#fetch(`/v1/fences?${place}`))!.toString());
+  }
+
   /** Who is inside, in order of arrival and each with `entered`. Undefined if there is no such fence. */
   async members(fence: string): Promise<Result | undefined> {
     const answer = await this.#read<SentResult>(`/v1/fences/${encodeURIComponent(fence)}/members`);

@@ -4,7 +4,7 @@ import ssl
 import time
 import uuid
 from typing import Any, Coroutine, Iterable, Self, cast
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from .arguments import copies_arguments
 from .backlog import Backlog
@@ -114,6 +114,11 @@ class Starling:
     async def fences(self) -> list[FenceOp]:
         """All stored fences, by name."""
         return [json.loads(line) for line in (await self._fetch("/v1/fences", None) or b"").splitlines()]
+
+    async def fences_at(self, lon: float, lat: float) -> list[FenceOp]:
+        """Those whose shape holds the place, by name, whatever their filters."""
+        reply = await self._fetch(f"/v1/fences?{urlencode({'lon': lon, 'lat': lat})}", None)
+        return [json.loads(line) for line in (reply or b"").splitlines()]
 
     async def members(self, fence: str) -> Result | None:
         """Who is inside, in order of arrival and each with `entered`. None if there is no such fence."""

@@ -8,6 +8,7 @@ import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.ListForwardersRequest;
@@ -89,6 +90,21 @@ public final class Fences {
                 StarlingGrpc.getListFencesMethod(),
                 request.build(),
                 parts -> parts.get(0).getFencesList());
+    }
+
+    /** All fences whose shape holds the place, by name, whatever their filters. */
+    public CompletableFuture<List<Fence>> at(double lon, double lat) {
+        return at(FencesAtRequest.newBuilder().setLon(lon).setLat(lat), new ArrayList<>());
+    }
+
+    private CompletableFuture<List<Fence>> at(FencesAtRequest.Builder request, List<Fence> found) {
+        return calls.call(StarlingGrpc.getFencesAtMethod(), request.build(), parts -> parts.get(0))
+                .thenCompose(page -> {
+                    found.addAll(page.getFencesList());
+                    return page.getMore()
+                            ? at(request.setAfter(found.get(found.size() - 1).getName()), found)
+                            : CompletableFuture.completedFuture(found);
+                });
     }
 
     public CompletableFuture<Optional<Fence>> get(String name) {

@@ -5,6 +5,7 @@ import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -104,6 +105,13 @@ public final class FenceRules {
         checkName("forwarder", forwarder.getName());
         checkName("channel", forwarder.getChannel());
         QueryRules.checkWhole("version", forwarder.getVersion());
+    }
+
+    public static void check(FencesAtRequest request) {
+        if (!request.hasLon() || !request.hasLat()) {
+            throw new BadInput("the fences at a place need both lon and lat");
+        }
+        QueryRules.checkPlace("", request.getLon(), request.getLat());
     }
 
     public static void checkName(String field, String name) {

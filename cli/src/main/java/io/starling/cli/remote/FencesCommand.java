@@ -127,12 +127,21 @@ public final class FencesCommand {
     }
 
     @Command(name = "list", description = "Prints all fences as JSON Lines, which load takes.")
-    int list(@Mixin ServerOptions server) throws IOException {
+    int list(
+            @Option(names = "--at", paramLabel = "LON,LAT", description = "Only those whose shape holds this place.")
+                    @Nullable
+                    String at,
+            @Mixin ServerOptions server)
+            throws IOException {
+        IOConsumer<List<Fence>> printer = page -> print(Lists.transform(
+                page, fence -> FenceOp.newBuilder().setPut(fence).build()));
+        double[] place = at == null ? null : QueryOptions.numbers(at, "--at LON,LAT", 2);
         try (var client = server.connect()) {
-            forEachPage(
-                    client,
-                    page -> print(Lists.transform(
-                            page, fence -> FenceOp.newBuilder().setPut(fence).build())));
+            if (place == null) {
+                forEachPage(client, printer);
+            } else {
+                printer.accept(client.fences().at(place[0], place[1]).join());
+            }
         }
         return 0;
     }

@@ -164,7 +164,7 @@ final class QueryOptions {
         return QueryReader.parseArea(InputFile.read(file).content());
     }
 
-    private static double[] numbers(String text, String form, int count) {
+    static double[] numbers(String text, String form, int count) {
         List<Double> numbers =
                 Arrays.stream(text.split(",", -1)).map(Decimals::tryParse).toList();
         if (numbers.size() != count || numbers.stream().anyMatch(Objects::isNull)) {

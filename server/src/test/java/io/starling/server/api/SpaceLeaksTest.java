@@ -18,6 +18,7 @@ import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.ListFencesRequest;
@@ -248,6 +249,7 @@ class SpaceLeaksTest {
                 .startsWith("400");
         assertThat(call(token, "DELETE /v1/maps/m", "")).startsWith("404");
         assertThat(call(token, "GET /v1/fences", "").lines()).hasSize(1);
+        assertThat(call(token, "GET /v1/fences?lon=13&lat=52", "")).containsOnlyOnce("\"fence\":");
         assertThat(call(token, "GET /v1/fences/f/members", "")).contains("mine");
         assertThat(call(token, "GET /v1/events?channel=c", "")).containsOnlyOnce("enter\"");
         assertThat(call(token, "GET /v1/events?channel=c&after=" + cursor, "")).startsWith("400");
@@ -348,6 +350,13 @@ class SpaceLeaksTest {
         allowed.put(
                 StarlingGrpc.getRetireSourceMethod(),
                 RetireRequest.newBuilder().setSource("s").build());
+        allowed.put(
+                StarlingGrpc.getFencesAtMethod(),
+                FencesAtRequest.newBuilder()
+                        .setLon(13)
+                        .setLat(52)
+                        .setAfter("\u0001000001")
+                        .build());
         allowed.put(StarlingGrpc.getListMapsMethod(), ListMapsRequest.getDefaultInstance());
         assertThat(call(
                         own,

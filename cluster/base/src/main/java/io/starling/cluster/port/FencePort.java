@@ -7,6 +7,7 @@ import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.ForwarderList;
 import io.starling.model.BadInput;
@@ -32,6 +33,9 @@ public interface FencePort {
 
     /** Gives the next fences by name, or with {@code only} just that one. */
     void list(String after, String only, Reply<Page> reply);
+
+    /** Gives the next fences by name whose shape holds a place. */
+    void listAt(FencesAtRequest request, Reply<Page> reply);
 
     /** The reply is empty if there is no such fence. */
     void members(String fence, Reply<Optional<Visitors>> reply);

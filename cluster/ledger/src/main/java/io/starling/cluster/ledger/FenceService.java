@@ -31,6 +31,7 @@ final class FenceService {
     private static final int MOST_WAITING_ASKS = 10_000;
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int PAGE_BYTES = 256 << 10;
+    private static final int PAGE_FENCES_AT_A_PLACE = 2_000;
 
     final FenceStore store;
     final CatalogRepair catalogRepair;
@@ -219,8 +220,10 @@ final class FenceService {
                     : result.addFences(only.stored().getRow().getPut());
         }
         int bytes = 0;
-        for (Edition edition : store.catalog.fencesAfter(ask.getSpace(), ask.getAfter())) {
-            if (bytes >= PAGE_BYTES) {
+        for (Edition edition : ask.hasPlace()
+                ? store.catalog.fencesAfter(ask.getSpace(), ask.getAfter(), ask.getPlace(), PAGE_FENCES_AT_A_PLACE + 1)
+                : store.catalog.fencesAfter(ask.getSpace(), ask.getAfter())) {
+            if (bytes >= PAGE_BYTES || (ask.hasPlace() && result.getFencesCount() == PAGE_FENCES_AT_A_PLACE)) {
                 return result.setMore(true);
             }
             Fence fence = edition.stored().getRow().getPut();

@@ -4,6 +4,7 @@ import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.ForwarderList;
 import io.starling.cluster.env.Level;
@@ -17,7 +18,10 @@ import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.writes.CommonRows;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
+import io.starling.model.LevelSeven;
 import io.starling.model.SpacePrefix;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,14 +78,27 @@ public final class FenceGateway implements FencePort {
         read(
                 CatalogAsk.newBuilder().setAfter(after).setOnly(only.isEmpty() ? "" : own(only)),
                 reply,
-                result -> new Page(
-                        FenceList.newBuilder()
-                                .setSnapshot(result.getSnapshot())
-                                .addAllFences(result.getFencesList().stream()
-                                        .map(SpacePrefix::plain)
-                                        .toList())
-                                .build(),
-                        result.getMore()));
+                result -> new Page(shown(result).build(), result.getMore()));
+    }
+
+    @Override
+    public void listAt(FencesAtRequest request, Reply<Page> reply) {
+        FenceRules.check(request);
+        if (reads.env.level().current() < Level.SEVEN) {
+            throw LevelSeven.needed("asking for the fences at a place");
+        }
+        long place = Place.of(Degrees.toE7(request.getLon()), Degrees.toE7(request.getLat()));
+        read(
+                CatalogAsk.newBuilder().setAfter(request.getAfter()).setPlace(place),
+                reply,
+                result -> new Page(shown(result).setMore(result.getMore()).build(), result.getMore()));
+    }
+
+    private static FenceList.Builder shown(CatalogResult result) {
+        return FenceList.newBuilder()
+                .setSnapshot(result.getSnapshot())
+                .addAllFences(
+                        result.getFencesList().stream().map(SpacePrefix::plain).toList());
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes up writes and queries. Places lie on small lattices, so that objects tie, pile up, and sit on the edges of areas
@@ -48,6 +49,7 @@ final class Inputs {
     final List<String> ids = new ArrayList<>();
     FieldInputs fields = FieldInputs.NONE;
     private final SplittableRandom random;
+    private @Nullable FurtherInputs further;
     private final List<Site> sites = new ArrayList<>();
     private Site crowded;
     private int crowdReach = REACH;
@@ -69,6 +71,19 @@ final class Inputs {
         for (int count = random.nextInt(12, 100); count > 0; count--) {
             ids.add(pick(prefixes) + count);
         }
+    }
+
+    private Inputs(SplittableRandom random, Inputs like) {
+        this.random = random;
+        sites.addAll(like.sites);
+        ids.addAll(like.ids);
+        crowded = like.crowded;
+    }
+
+    /** From now on it also asks what needs level 7. */
+    void askFurther(long seed) {
+        var dice = new SplittableRandom(seed);
+        further = new FurtherInputs(dice, new Inputs(dice, this));
     }
 
     /** Sends the crowd elsewhere, so that regions split and merge. */
@@ -136,7 +151,7 @@ final class Inputs {
         if (mark.getAddCount() > 0 && random.nextBoolean()) {
             write.setTtlSeconds(random.nextInt(1, 64) / 64.0);
         }
-        return fields.addTo(write.build());
+        return fields.addTo(further == null ? write.build() : further.addTo(write.build()));
     }
 
     private Write renewal(String id, String holder) {
@@ -179,7 +194,7 @@ final class Inputs {
         if (random.nextInt(5) == 0) {
             query.setAheadSeconds(pick(List.of(0.5, 10.0, 120.0)));
         }
-        return fields.addTo(query.build());
+        return fields.addTo(further == null ? query.build() : further.addTo(query.build()));
     }
 
     /** The same query a few metres on, as when a rider moves. */
@@ -215,7 +230,7 @@ final class Inputs {
                 : crowded.latStepE7 * 0.0111195 * random.nextInt(1, REACH);
     }
 
-    private Area area() {
+    Area area() {
         Site site = random.nextBoolean() ? crowded : pick(sites);
         int left = random.nextInt(-REACH, 1);
         int right = left + random.nextInt(1, REACH + 1);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Area;
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -29,7 +30,11 @@ final class Oracle {
     private enum Fit {
         IN,
         EITHER,
-        OUT
+        OUT;
+
+        Fit and(Fit other) {
+            return compareTo(other) > 0 ? this : other;
+        }
     }
 
     /** A result as its reader has it. With {@code idsOnly}, members may show older reports. */
@@ -287,6 +292,22 @@ final class Oracle {
         }
 
         private Fit fit(State state, String id) {
+            Fit fit = fitShape(state, id);
+            if (fit != Fit.OUT && query.getNearest().hasWithin()) {
+                fit = fit.and(fitArea(state, query.getNearest().getWithin()));
+            }
+            if (query.getFilter().hasMaxAgeSeconds() && state.reported() == Timeline.SOMETIME) {
+                return fit.and(Fit.EITHER);
+            }
+            return state.isYoung(query.getFilter(), snapshot) ? fit : Fit.OUT;
+        }
+
+        private Fit fitArea(State state, Area area) {
+            Spot spot = where(state);
+            return travels(state) ? fitRoughly(spot, area) : spot.inside(area, 0, 0) ? Fit.IN : Fit.OUT;
+        }
+
+        private Fit fitShape(State state, String id) {
             if (!state.present(snapshot)
                     || (query.hasFilter() && !state.matches(query.getFilter()))
                     || query.getExcludeList().contains(id)) {
@@ -296,7 +317,7 @@ final class Oracle {
             if (query.hasIds()) {
                 return query.getIds().getValuesList().contains(id) ? Fit.IN : Fit.OUT;
             } else if (query.hasWithin()) {
-                return travels(state) ? fitRoughly(spot) : spot.inside(query.getWithin(), 0, 0) ? Fit.IN : Fit.OUT;
+                return fitArea(state, query.getWithin());
             } else if (radiusMeters == Double.MAX_VALUE || (!travels(state) && spot.samePlace(centre))) {
                 return Fit.IN;
             }
@@ -305,13 +326,13 @@ final class Oracle {
         }
 
         /** A projected place is not whole, so it may count either way within a centimetre of an edge. */
-        private Fit fitRoughly(Spot spot) {
+        private Fit fitRoughly(Spot spot, Area area) {
             if (Math.abs(spot.lonE7()) > Spot.HALF_TURN_E7 - 2 || Math.abs(spot.latE7()) > Spot.POLE_E7 - 2) {
                 return Fit.EITHER;
             }
             int inside = 0;
             for (int cell = 0; cell < 9; cell++) {
-                inside += spot.inside(query.getWithin(), cell % 3 - 1, cell / 3 - 1) ? 1 : 0;
+                inside += spot.inside(area, cell % 3 - 1, cell / 3 - 1) ? 1 : 0;
             }
             return inside == 9 ? Fit.IN : inside == 0 ? Fit.OUT : Fit.EITHER;
         }

@@ -32,6 +32,9 @@ final class Simulation {
     /** So many seeds have no fields, as many that follow do, and so on. */
     static final long SEEDS_WITHOUT_FIELDS = 10_000;
 
+    /** The seeds from this one on have {@link FurtherInputs}, unless they begin at an earlier level. */
+    static final long FIRST_SEED_ASKING_FURTHER = 100_000_000;
+
     /** What a run did. Equal summaries mean equal runs. */
     record Summary(
             long fingerprint,
@@ -128,6 +131,9 @@ final class Simulation {
         world.beforeRemoval = deletions::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
+        if (seed >= FIRST_SEED_ASKING_FURTHER && level >= Level.SEVEN) {
+            inputs.askFurther(seed);
+        }
         history = new History(
                 world,
                 Stream.concat(inputs.ids.stream(), FenceWriters.IDS.stream()).toList());

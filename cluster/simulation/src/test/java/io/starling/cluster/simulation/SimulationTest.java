@@ -18,8 +18,12 @@ class SimulationTest {
         return LongStream.range(0, 12).map(seed -> Simulation.SEEDS_WITHOUT_FIELDS + seed);
     }
 
+    static LongStream seedsAskingFurther() {
+        return LongStream.range(0, 8).map(seed -> Simulation.FIRST_SEED_ASKING_FURTHER + seed);
+    }
+
     @ParameterizedTest(name = "seed {0}")
-    @MethodSource({"seeds", "seedsWithFields"})
+    @MethodSource({"seeds", "seedsWithFields", "seedsAskingFurther"})
     void keepsEveryPromise(long seed) {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();

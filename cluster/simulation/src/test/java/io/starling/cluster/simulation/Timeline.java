@@ -67,6 +67,11 @@ final class Timeline {
             return spot != null && snapshot < expiry(report, taken());
         }
 
+        boolean isYoung(Filter filter, long snapshot) {
+            long ageMs = (snapshot - taken()) / 1000;
+            return !filter.hasMaxAgeSeconds() || (present(snapshot) && ageMs / 1e3 <= filter.getMaxAgeSeconds());
+        }
+
         Set<String> marks() {
             return expiries.keySet();
         }
@@ -383,6 +388,9 @@ final class Timeline {
         boolean needsPresence = mark.hasCondition() && !state.marks().containsAll(added);
         boolean due = entitled
                 && state.matches(mark.getCondition())
+                && ((mark.getCondition().hasMaxAgeSeconds() && mayBeBack(state, event.snapshot))
+                        ? event.applied
+                        : state.isYoung(mark.getCondition(), event.snapshot))
                 && (!needsPresence
                         || state.present(event.snapshot)
                         || (event.applied && mayBeBack(state, event.snapshot)));

@@ -9,6 +9,7 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResults;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.MembersRequest;
 import io.starling.cluster.port.FencePort;
@@ -75,6 +76,10 @@ final class FenceCall<T> extends SingleCall<T> {
 
     void list(ListFencesRequest request) {
         fences.list(request.getAfter(), request.getName(), reply(page -> withRoom(() -> last(page.fences()))));
+    }
+
+    void listAt(FencesAtRequest request) {
+        fences.listAt(request, reply(page -> withRoom(() -> last(page.fences()))));
     }
 
     void members(MembersRequest request) {

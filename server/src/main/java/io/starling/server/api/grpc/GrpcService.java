@@ -170,6 +170,7 @@ public final class GrpcService {
                         start -> new VouchCall(start, start.ports().writes())),
                 fenceMethod(StarlingGrpc.getChangeFencesMethod(), Role.WRITE, FenceCall::change),
                 fenceMethod(StarlingGrpc.getListFencesMethod(), Role.READ, FenceCall::list),
+                fenceMethod(StarlingGrpc.getFencesAtMethod(), Role.READ, FenceCall::listAt),
                 fenceMethod(StarlingGrpc.getMembersMethod(), Role.READ, FenceCall::members),
                 fenceMethod(StarlingGrpc.getEventsMethod(), Role.READ, FenceCall::events),
                 unary(

@@ -4,8 +4,10 @@ import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.model.BadInput;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /**
  * Reads what follows the question mark of a URL. A parameter that was ignored would give the caller the answer to
@@ -51,6 +53,15 @@ public final class UrlParameters {
                     "the URL parameter %s must be a whole number from 0, but is %s", name, BadInput.quote(text));
         }
         return value;
+    }
+
+    public static OptionalDouble number(HttpRequest request, String name) {
+        String text = text(request, name);
+        try {
+            return text.isEmpty() ? OptionalDouble.empty() : OptionalDouble.of(new BigDecimal(text).doubleValue());
+        } catch (NumberFormatException notPlain) {
+            throw BadInput.of("the URL parameter %s must be a number, but is %s", name, BadInput.quote(text));
+        }
     }
 
     public static boolean flag(HttpRequest request, String name, boolean ifAbsent) {

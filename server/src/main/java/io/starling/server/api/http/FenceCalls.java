@@ -6,6 +6,7 @@ import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceMember;
 import io.starling.api.v1.FenceMembers;
+import io.starling.api.v1.FencesAtRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
@@ -22,18 +23,34 @@ import io.starling.server.api.json.FenceReader;
 import io.starling.server.net.AckTimeout;
 import java.io.IOException;
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 
 /** Serves the definitions, members and events of fences, and the cursors of forwarders. It runs on workers. */
 final class FenceCalls {
     static final String CHANNEL = "channel";
     static final String AFTER = "after";
+    static final String LON = "lon";
+    static final String LAT = "lat";
 
     private static final String MEMBERS = "/members";
 
     private FenceCalls() {}
 
-    static void list(Exchange exchange, String after) {
-        exchange.ports().fences().list(after, "", exchange.reply(page -> {
+    static void list(Exchange exchange) {
+        FencePort fences = exchange.ports().fences();
+        var at = FencesAtRequest.newBuilder();
+        UrlParameters.number(exchange.request, LON).ifPresent(at::setLon);
+        UrlParameters.number(exchange.request, LAT).ifPresent(at::setLat);
+        list(
+                exchange,
+                "",
+                at.hasLon() || at.hasLat()
+                        ? (after, reply) -> fences.listAt(at.setAfter(after).build(), reply)
+                        : (after, reply) -> fences.list(after, "", reply));
+    }
+
+    private static void list(Exchange exchange, String after, BiConsumer<String, Reply<FencePort.Page>> pages) {
+        pages.accept(after, exchange.reply(page -> {
             exchange.response.type(Response.JSON_LINES);
             var output = new LineOutput(exchange.response::send);
             for (Fence fence : page.fences().getFencesList()) {
@@ -41,7 +58,7 @@ final class FenceCalls {
             }
             if (page.more()) {
                 output.finish();
-                list(exchange, page.lastName());
+                list(exchange, page.lastName(), pages);
             } else {
                 output.finish(exchange.response::end);
             }

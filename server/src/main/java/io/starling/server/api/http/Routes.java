@@ -208,7 +208,7 @@ final class Routes {
                                 Role.WRITE,
                                 asked -> asked.readWrites(new FenceBody(asked, spool)),
                                 UrlParameters.SEEN)
-                        : new Route(GET, Role.READ, asked -> FenceCalls.list(asked, ""));
+                        : new Route(GET, Role.READ, FenceCalls::list, FenceCalls.LON, FenceCalls.LAT);
             case "/v1/events" -> new Route(GET, Role.READ, FenceCalls::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
             case "/v1/forwarders" ->
                 posted

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.catalog;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.UnsignedLongs;
 import io.starling.api.v1.BackupId;
@@ -27,6 +28,8 @@ import io.starling.model.FenceRules;
 import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
+import io.starling.model.geo.Effort;
+import io.starling.model.geo.Place;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +37,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +132,22 @@ public final class Catalog {
     public Collection<Edition> fencesAfter(int space, String name) {
         NavigableMap<String, Edition> later = fences.tailMap(SpacePrefix.before(space, name), false);
         return (space == SpacePrefix.DEFAULT ? later : later.headMap(SpacePrefix.beyond(space))).values();
+    }
+
+    /** The first so many of those whose shape holds the {@link Place}. */
+    public List<Edition> fencesAfter(int space, String name, long place, int most) {
+        var hits = new Hits();
+        var effort = new Effort();
+        String before = SpacePrefix.before(space, name);
+        editions.grid.find(Place.lon(place), Place.lat(place), hits);
+        return IntStream.range(0, hits.size())
+                .mapToObj(hit -> hits.get(hit, editions))
+                .filter(edition -> edition.space == space
+                        && edition.holdsAt(editions.count())
+                        && byUtf8(edition.name, before) > 0
+                        && edition.contains(Place.lon(place), Place.lat(place), effort))
+                .distinct() // A shape at the 180th meridian has several boxes.
+                .collect(Comparators.least(most, Comparator.comparing(edition -> edition.name, Catalog::byUtf8)));
     }
 
     public Collection<ForwarderCursor> forwarders() {
