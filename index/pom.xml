@@ -21,13 +21,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.starling</groupId>
-      <artifactId>starling-roads</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -69,12 +69,5 @@
       <artifactId>picocli</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.starling</groupId>
-      <artifactId>starling-roads</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

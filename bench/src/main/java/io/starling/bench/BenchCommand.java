@@ -84,6 +84,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--batch", paramLabel = "N", description = "Ask the one-shot queries N at a time, at one snapshot.")
     private int batch = 1;
 
+    @Option(names = "--replace-map", description = "By road: put another map after a third of the measured time.")
+    private boolean replaceMap;
+
     @Mixin
     private OutputOptions output = new OutputOptions();
 
@@ -168,7 +171,7 @@ public final class BenchCommand implements Callable<Integer> {
             city.traits().describe().forEach(line -> System.err.println("  " + line));
         }
         touchHeap(FULL_HEAP_BYTES * city.plan().scale() * city.plan().density() / part.count());
-        return new Load(city, part, options, evidence).askingInBatches(batch);
+        return new Load(city, part, options, evidence).askingInBatches(batch).replacingMap(replaceMap);
     }
 
     /** Memory that is first touched in a collector's pause makes it up to ten times as long, and it is in the measured waits. */

@@ -7,15 +7,18 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Range;
 import io.starling.api.v1.Ring;
+import io.starling.api.v1.Road;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
 import io.starling.bench.city.Gauges;
 import io.starling.bench.city.Timetable;
+import io.starling.bench.geometry.Globe;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Fates;
 import io.starling.bench.oracle.Headcount;
@@ -24,6 +27,7 @@ import io.starling.bench.plan.Traits;
 import io.starling.bench.record.Acks;
 import io.starling.bench.record.Marks;
 import io.starling.bench.record.Sample;
+import io.starling.model.geo.Place;
 import java.awt.geom.Path2D;
 import java.awt.geom.Rectangle2D;
 import java.util.ArrayList;
@@ -32,6 +36,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -140,7 +145,7 @@ public final class ToyCluster {
                     .addAllMarks(mark != null && mark.getValue() ? List.of(Traits.CLAIMED) : List.of())
                     .build();
             if (passes(member, query.getFilter()) && !query.getExcludeList().contains(member.getId())) {
-                members.add(member);
+                withCost(query, member, fix).ifPresent(members::add);
             }
         }
         members.sort(Members.RANK);
@@ -222,9 +227,35 @@ public final class ToyCluster {
         }
     }
 
+    /** It searches forwards, where the bench searches backwards. */
+    private Optional<Member> withCost(Query query, Member member, Fix fix) {
+        Nearest nearest = query.getNearest();
+        if (!nearest.hasRoad()) {
+            return Optional.of(member);
+        }
+        int heading = (int) Math.round(Math.IEEEremainder(fix.heading, 360) * 1e7);
+        long rider = Place.of(Globe.toE7(nearest.getLon()), Globe.toE7(nearest.getLat()));
+        return city
+                .maps()
+                .edition(0)
+                .oracle()
+                .cost(Place.of(fix.lonE7, fix.latE7), (int) (fix.speed * 1e6), heading, rider, Road.By.SECONDS)
+                .stream()
+                .filter(cost -> cost <= 1000 * nearest.getRoad().getMax())
+                .mapToObj(
+                        cost -> member.toBuilder().setRoadSeconds(cost / 1000.0).build())
+                .findAny();
+    }
+
     public void tell(Query query, long snapshot, List<Member> members) {
+        String map =
+                query.getNearest().hasRoad() ? city.maps().edition(0).streets().hash() : "";
         Samples.submit(
-                Sample.newBuilder().setName("test").setQuery(query).setSnapshot(snapshot),
+                Sample.newBuilder()
+                        .setName("test")
+                        .setQuery(query)
+                        .setSnapshot(snapshot)
+                        .setMap(map),
                 true,
                 members,
                 city,

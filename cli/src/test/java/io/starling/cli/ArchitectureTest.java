@@ -85,6 +85,17 @@ class ArchitectureTest {
     }
 
     @Test
+    void theJudgesOfAnswersByRoadShareNoSearchWithANode() {
+        noClasses()
+                .that()
+                .resideInAnyPackage("io.starling.roads.plain", "io.starling.verify..", "io.starling.bench..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("io\\.starling\\.roads\\.(?!plain|MapBuilder|Profile|RoadMap).*")
+                .check(CLASSES);
+    }
+
+    @Test
     void protocolsTakeTimeAndChanceFromTheirEnv() {
         noClasses()
                 .that()

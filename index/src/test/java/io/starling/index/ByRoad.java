@@ -8,10 +8,10 @@ import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
 import io.starling.roads.RoadMap;
-import io.starling.roads.RoadOracle;
 import io.starling.roads.Snapper;
-import io.starling.roads.Town;
 import io.starling.roads.Tree;
+import io.starling.roads.plain.RoadOracle;
+import io.starling.roads.plain.Town;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import java.util.Map;
 /** A map, and a {@link FullScan} that ranks by its roads. */
 record ByRoad(RoadMap map, RoadOracle oracle, Map<Nearest, Tree> trees) {
     ByRoad(Town town) {
-        this(town.map, new RoadOracle(town), new HashMap<>());
+        this(town.map, new RoadOracle(town.roads), new HashMap<>());
     }
 
     List<Member> answer(Query query, double reachMeters, Map<Integer, Report> fleet, long snapshot) {

@@ -9,7 +9,7 @@ import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
 import io.starling.roads.Profile;
-import io.starling.roads.Town;
+import io.starling.roads.plain.Town;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.starling.api.v1.Road;
 import io.starling.model.BadInput;
 import io.starling.model.geo.Place;
+import io.starling.roads.plain.Town;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.SplittableRandom;

@@ -6,6 +6,8 @@ import io.starling.api.v1.Road;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
+import io.starling.roads.plain.RoadOracle;
+import io.starling.roads.plain.Town;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,7 +23,7 @@ class TreeTest {
     })
     void costsAreTheOraclesAndLieWithinTheirRingAndSpan(long seed, Profile profile, int west, int south, int block) {
         var town = new Town(seed, profile, west, south, 10, block);
-        var oracle = new RoadOracle(town);
+        var oracle = new RoadOracle(town.roads);
         var snapper = new Snapper(town.map);
         var random = new SplittableRandom(seed);
         int reached = 0;
@@ -41,6 +43,7 @@ class TreeTest {
             }
             assertThat(snapper.ofRider(Place.lon(rider), Place.lat(rider)).length == 0)
                     .isEqualTo(oracle.isOffRoad(rider));
+            RoadOracle.Rider backwards = oracle.rider(rider, by, metric.most);
             for (int car = 0; car < 200; car++) {
                 long place = car == 0 ? rider : town.somePlace(random);
                 int speed = random.nextInt(-1_000_000, 9_000_000);
@@ -49,11 +52,14 @@ class TreeTest {
                 int cost = snap == Snap.NONE ? Metric.FAR : tree.cost(snap);
                 long wanted = oracle.cost(place, speed, heading, rider, by).orElse(Metric.FAR);
                 assertThat(cost).as("trip %d, car %d", trip, car).isEqualTo(wanted > metric.most ? Metric.FAR : wanted);
+                assertThat(backwards.cost(place, speed, heading).orElse(Metric.FAR))
+                        .isEqualTo(cost);
                 if (cost != Metric.FAR) {
                     reached++;
                     double meters =
                             Sphere.meters(Place.lon(rider), Place.lat(rider), Place.lon(place), Place.lat(place));
                     assertThat(meters).isLessThan(tree.span(cost)).isLessThan(tree.radiusMeters(ringOf(tree, cost)));
+                    assertThat(meters).isLessThan(backwards.reachMeters());
                     assertThat(Spans.cost(tree.span(cost))).isEqualTo(cost);
                     assertThat(tree.span(cost)).isGreaterThan(cost == 0 ? Spans.LEAST : tree.span(cost - 1));
                 }

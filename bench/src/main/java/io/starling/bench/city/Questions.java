@@ -9,6 +9,7 @@ import io.starling.bench.plan.Askers.Place;
 import io.starling.bench.plan.Plan;
 import io.starling.bench.plan.Wish;
 import io.starling.bench.roads.Atlas;
+import io.starling.bench.roads.CityMaps;
 import io.starling.bench.roads.Projection;
 import io.starling.bench.roads.Roads;
 
@@ -27,6 +28,12 @@ public final class Questions {
     /** A query, whether as an area it also follows its members' positions, and its group. */
     public record Question(Query query, boolean moves, Group group) {}
 
+    /** By road, nobody waits longer for a car. Those with a limit in metres wait as long as it takes at this speed. */
+    private static final double MOST_SECONDS = 300;
+
+    private static final double METERS_PER_SECOND = 15;
+
+    private final boolean byRoad;
     private final long seed;
     private final Atlas atlas;
     private final Fleet fleet;
@@ -34,7 +41,8 @@ public final class Questions {
     private final Stadium stadium;
     private final Crowding crowding;
 
-    Questions(Plan plan, long seed, Atlas atlas, Fleet fleet, Traffic traffic, Stadium stadium) {
+    Questions(Plan plan, boolean byRoad, long seed, Atlas atlas, Fleet fleet, Traffic traffic, Stadium stadium) {
+        this.byRoad = byRoad;
         this.seed = seed;
         this.atlas = atlas;
         this.fleet = fleet;
@@ -133,10 +141,13 @@ public final class Questions {
         return filter;
     }
 
-    private static Query nearest(Nearest shape, long character, Query.Builder query) {
+    private Query nearest(Nearest shape, long character, Query.Builder query) {
         double lot = Dice.unit(Dice.roll(character, 1), 1);
         query.getNearestBuilder().setK(shape.leastK() + (int) (lot * (shape.mostK() - shape.leastK() + 1)));
-        if (shape.maxMeters() > 0) {
+        if (byRoad) {
+            double seconds = shape.maxMeters() > 0 ? shape.maxMeters() / METERS_PER_SECOND : MOST_SECONDS;
+            query.getNearestBuilder().getRoadBuilder().setMap(CityMaps.NAME).setMax(seconds);
+        } else if (shape.maxMeters() > 0) {
             query.getNearestBuilder().setMaxMeters(shape.maxMeters());
         }
         if (shape.aheadSeconds() > 0) {

@@ -105,7 +105,9 @@ final class Inspector {
                 .setKind(result.snapshot() > subscriber.resultSnapshot() ? Sample.Kind.UNCHANGED : Sample.Kind.RESULT)
                 .setName(subscriber.query().name() + "/" + asked.version())
                 .setQuery(question.query())
-                .setSnapshot(result.snapshot());
+                .setSnapshot(result.snapshot())
+                .setMap(result.map())
+                .setOffRoad(result.offRoad());
         Samples.submit(sample, question.moves(), result.members(), stage.city(), stage.evidence());
         return true;
     }

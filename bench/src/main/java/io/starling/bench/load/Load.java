@@ -6,6 +6,7 @@ import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Promises;
 import io.starling.bench.plan.Plan;
 import io.starling.bench.record.Measurements;
+import io.starling.bench.roads.CityMaps;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import java.io.IOException;
@@ -57,6 +58,7 @@ public final class Load implements AutoCloseable {
     private volatile @Nullable Clock clock;
     private volatile boolean cutShort;
     private int batch = 1;
+    private boolean replacesMap;
 
     /** Adds what the load needs to the options, and connects. */
     public Load(City city, Part part, ClientOptions options, Evidence evidence) {
@@ -78,12 +80,34 @@ public final class Load implements AutoCloseable {
                 .toList();
     }
 
-    /** Waits until the cluster answers and holds nothing in the city, and stores the fences. */
+    /** Waits until the cluster answers and holds nothing in the city, and stores the fences and the map. */
     public void prepare(Consumer<String> progress) throws IOException {
         RollCall.awaitEmptyCity(client, city, progress);
         if (fences != null) {
             fences.put(progress);
         }
+        if (city.traits().byRoad) {
+            progress.accept("Putting the map");
+            putMap(0);
+        }
+    }
+
+    /** Has the road map replaced when a third of the measured time has gone. Call it before the run. */
+    public Load replacingMap(boolean replaces) {
+        if (replaces && !city.traits().byRoad) {
+            throw new IllegalArgumentException("--replace-map needs a scenario by road");
+        }
+        replacesMap = replaces && part.isFirst();
+        if (replacesMap) {
+            city.maps().edition(1); // Making it takes seconds.
+        }
+        return this;
+    }
+
+    private void putMap(int edition) {
+        client.maps()
+                .put(CityMaps.NAME, city.maps().edition(edition).streets().map.file())
+                .join();
     }
 
     /** Has the one-shot queries asked so many at a time. Call it before the run. */
@@ -156,6 +180,13 @@ public final class Load implements AutoCloseable {
         int ushers = 1 + subscribers.places() / SEATS_PER_USHER;
         for (int i = 0; i < ushers; i++) {
             start("watches-" + i, new Usher(stage, subscribers, i, ushers)::run);
+        }
+        if (replacesMap) {
+            start("map", () -> {
+                if (time.await(plan.warmupSeconds() + plan.seconds() / 3.0)) {
+                    putMap(1);
+                }
+            });
         }
         start("one-shots", oneShots::run);
         start("inspector", inspector::run);

@@ -102,7 +102,9 @@ final class OneShots {
                     .setKind(Sample.Kind.ONE_SHOT)
                     .setName(name)
                     .setQuery(question.query())
-                    .setSnapshot(answer.getSnapshot());
+                    .setSnapshot(answer.getSnapshot())
+                    .setMap(answer.getMap())
+                    .setOffRoad(answer.getOffRoad());
             Samples.submit(sample, false, answer.getMembersList(), stage.city(), stage.evidence());
         }
     }

@@ -109,7 +109,7 @@ public final class Oracle implements Evidence {
             marks.indexThrough(to);
             List<Trial> trials = samples.parallelStream()
                     .filter(Sample::hasQuery)
-                    .map(sample -> new Trial(sample, city.fleet()))
+                    .map(sample -> new Trial(sample, city))
                     .toList();
             new Sweep(city.fleet(), trials).run(history, marks);
             trials.parallelStream()

@@ -24,6 +24,9 @@ public final class Samples {
                 return;
             }
             sample.addObjects(object);
+            if (sample.getQuery().getNearest().hasRoad()) {
+                sample.addCosts((int) Math.round(1000 * member.getRoadSeconds()));
+            }
             if (moves || sample.getQuery().hasNearest()) {
                 sample.addRounds((int) member.getSeq())
                         .addLonE7(member.getLonE7())

@@ -1,6 +1,7 @@
 package io.starling.bench.oracle;
 
 import com.google.protobuf.TextFormat;
+import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
 import io.starling.bench.city.Sieve;
@@ -27,11 +28,13 @@ final class Trial {
     private final IntOpenHashSet excluded = new IntOpenHashSet();
     private final IntOpenHashSet suspects = new IntOpenHashSet();
 
-    Trial(Sample sample, Fleet fleet) {
+    Trial(Sample sample, City city) {
         this.sample = sample;
-        this.fleet = fleet;
+        fleet = city.fleet();
         sieve = fleet.labels().sieve(sample.getQuery().getFilter());
-        assertion = Assertion.of(sample, fleet.ids());
+        assertion = sample.getQuery().getNearest().hasRoad()
+                ? RoadAssertion.of(sample, city)
+                : Assertion.of(sample, fleet.ids());
         for (int i = 0; i < sample.getQuery().getExcludeCount(); i++) {
             excluded.add(fleet.ids().objectOf(sample.getQuery().getExcludeBytes(i)));
         }
@@ -146,6 +149,7 @@ final class Trial {
                             sample.getLatE7(index),
                             sample.getMeters(index),
                             sample.getReported(index)));
+            detail.append(index < sample.getCostsCount() ? ", cost " + sample.getCosts(index) : "");
         }
         return Optional.of(
                 Finding.newBuilder().setKind(kind).setDetail(detail.toString()).build());

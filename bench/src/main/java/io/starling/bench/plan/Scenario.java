@@ -26,6 +26,12 @@ public enum Scenario {
     BATTERIES,
     /** Stored circles and polygons, most of them small, and a reader of their events. */
     FENCES,
+    /** The nearest queries rank by driving time, and the fleet obeys one-way streets. */
+    ROADS,
+    /** {@link #ROADS} and {@link #SHORTAGE} together. */
+    ROADS_SHORTAGE,
+    /** {@link #ROADS} with a hundredth as many free cars. */
+    ROADS_SCARCE,
     /** The seed draws every trait, and one incident. */
     MIXED
 }

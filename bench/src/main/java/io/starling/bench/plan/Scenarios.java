@@ -49,6 +49,9 @@ public final class Scenarios {
             case DEPOTS -> setting.depots();
             case BATTERIES -> setting.batteries();
             case FENCES -> setting.fences();
+            case ROADS -> setting.roads();
+            case ROADS_SHORTAGE -> setting.roads().shortage();
+            case ROADS_SCARCE -> setting.roads().scarce();
             case MIXED -> new Draw(plan, setting.traits).drawAll();
         }
         return setting.traits;
@@ -97,6 +100,16 @@ public final class Scenarios {
                 Askers.riders(plan.scaled(15_000)).at(Place.BUSIEST_DISTRICT).staying(plan.incident(), plan.within(6));
         traits.standing.add(pouringIn);
         traits.standing.add(pouringIn.asking(new Nearest(5, 5, 3000, 0, 0)));
+    }
+
+    private Scenarios roads() {
+        traits.byRoad = true;
+        return this;
+    }
+
+    private void scarce() {
+        Tag usual = traits.tags.get(0);
+        traits.tags.set(0, Tag.free(usual.share() / 100, usual.cycleSeconds(), false));
     }
 
     private void fleets() {

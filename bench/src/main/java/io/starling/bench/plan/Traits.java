@@ -130,6 +130,9 @@ public final class Traits {
     /** Whether every report has fields. */
     public boolean fields;
 
+    /** Whether nearest queries rank by road, and one-way streets count. It is for one town, without crowds or piles. */
+    public boolean byRoad;
+
     public final List<Spell> spells = new ArrayList<>();
     public Gathering crowd = new Gathering(0, 0, 0, 1, List.of());
     public Piles piles = new Piles(0, 0, false);

@@ -22,7 +22,7 @@ public final class Atlas {
 
     private final List<Town> towns = new ArrayList<>();
 
-    public Atlas(Plan plan, Land land, SplittableRandom random) throws IOException {
+    public Atlas(Plan plan, Land land, boolean oneWays, SplittableRandom random) throws IOException {
         Projection center = new Projection(land.lon(), land.lat());
         double side = FULL_SIDE_METERS * Math.sqrt(plan.scale() * land.sprawl());
         if (plan.roads() != null) {
@@ -31,6 +31,9 @@ public final class Atlas {
             towns.add(new Town(Roads.generate(0, center, side, BLOCK_METERS, random), 1, true));
         } else {
             layTowns(land, center, side, random);
+        }
+        if (oneWays) {
+            towns.replaceAll(town -> new Town(town.roads.obeyingOneWays(), town.share, town.hasHotspots));
         }
     }
 

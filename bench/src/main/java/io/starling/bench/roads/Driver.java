@@ -1,9 +1,13 @@
 package io.starling.bench.roads;
 
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.SplittableRandom;
 
-/** Lays one route. At each junction it prefers large roads that lead towards its goal, and it needs no map search. */
+/** Lays one route. At each junction it prefers large roads that lead towards its goal, so it seldom needs a search. */
 public final class Driver {
     private static final double ARRIVED_METERS = 80;
 
@@ -39,11 +43,38 @@ public final class Driver {
                 mirror(roads.y[center] + spreadMeters * bell(), roads.halfHeight));
     }
 
-    /** Drives from place to place around a junction, for at least so far. */
+    /** Drives from place to place around a junction, for at least so far. On one-way streets it ends where it began. */
     public void cruise(int center, double spreadMeters, double leastMeters) {
+        int start = junction;
         double until = meters + leastMeters;
         while (meters < until) {
             driveNear(center, spreadMeters);
+        }
+        if (roads.directed) {
+            returnTo(start);
+        }
+    }
+
+    /** Searches on from the junction that is nearest to the goal, until it has a way. */
+    private void returnTo(int goal) {
+        var before = new Int2IntOpenHashMap();
+        var open = new IntHeapPriorityQueue(
+                IntComparator.comparingDouble((int each) -> roads.meters(each, roads.x[goal], roads.y[goal])));
+        before.put(junction, junction);
+        for (int at = junction; at != goal; at = open.dequeueInt()) {
+            for (int exit = roads.firstExit[at]; exit < roads.firstExit[at + 1]; exit++) {
+                if (!before.containsKey(roads.exitTo[exit])) {
+                    before.put(roads.exitTo[exit], at);
+                    open.enqueue(roads.exitTo[exit]);
+                }
+            }
+        }
+        var way = new IntArrayList();
+        for (int at = goal; at != junction; at = before.get(at)) {
+            way.add(at);
+        }
+        while (!way.isEmpty()) {
+            driveOn(way.popInt());
         }
     }
 
@@ -51,25 +82,27 @@ public final class Driver {
     void driveTo(double x, double y) {
         double giveUpAt = meters + 2 * roads.meters(junction, x, y);
         do {
-            int next = chooseExit(x, y);
-            double east = roads.x[next] - roads.x[junction];
-            double north = roads.y[next] - roads.y[junction];
-            corners.set(
-                    corners.size() - 1, Math.floorMod(Math.round(Math.toDegrees(StrictMath.atan2(east, north))), 360));
-            meters += roads.meters(junction, roads.x[next], roads.y[next]);
-            cameFrom = junction;
-            junction = next;
-            addCorner();
+            driveOn(chooseExit(x, y));
         } while (meters < giveUpAt && roads.meters(junction, x, y) > ARRIVED_METERS);
     }
 
     /** The arguments are those of {@link Route#Route}. */
     Route finish(double leaveMeters, double arriveMeters) {
-        return new Route(roads.town, corners.toFloatArray(), leaveMeters, arriveMeters);
+        return new Route(roads.town, corners.toFloatArray(), roads.directed, leaveMeters, arriveMeters);
     }
 
     public Route finish() {
         return finish(Route.STAYS, Route.STAYS);
+    }
+
+    private void driveOn(int next) {
+        double east = roads.x[next] - roads.x[junction];
+        double north = roads.y[next] - roads.y[junction];
+        corners.set(corners.size() - 1, Math.floorMod(Math.round(Math.toDegrees(StrictMath.atan2(east, north))), 360));
+        meters += roads.meters(junction, roads.x[next], roads.y[next]);
+        cameFrom = junction;
+        junction = next;
+        addCorner();
     }
 
     private void addCorner() {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the roads for cars from an OpenStreetMap PBF file, in which nodes come before ways. */
@@ -106,7 +107,7 @@ final class OsmRoads extends BinaryParser {
                 id += way.getRefs(i);
                 int junction = junctionOf(id);
                 if (previous >= 0 && junction >= 0 && !samePlace(previous, junction)) {
-                    links.add(new Roads.Link(previous, junction, kind));
+                    links.add(new Roads.Link(previous, junction, kind, isOneWay(way)));
                 }
                 previous = junction;
             }
@@ -126,6 +127,12 @@ final class OsmRoads extends BinaryParser {
             lats.add(nodeLats.getDouble(node));
         }
         return junctionById.getOrDefault(id, -1);
+    }
+
+    private boolean isOneWay(Osmformat.Way way) {
+        return IntStream.range(0, way.getKeysCount())
+                .anyMatch(i -> getStringById(way.getKeys(i)).equals("oneway")
+                        && getStringById(way.getVals(i)).equals("yes"));
     }
 
     private Roads.@Nullable Kind kindOf(Osmformat.Way way) {

@@ -6,24 +6,29 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
-/** A graph of two-way roads on a flat map whose centre is (0, 0). */
+/** A graph of roads on a flat map whose centre is (0, 0). */
 public final class Roads {
     /** A class of road, and how much drivers prefer it. */
     enum Kind {
-        STREET(1),
-        MAIN_ROAD(2),
-        MOTORWAY(4);
+        STREET(1, 30),
+        MAIN_ROAD(2, 50),
+        MOTORWAY(4, 100);
 
         final double appeal;
 
-        Kind(double appeal) {
+        /** The speed that its map gives it. */
+        final int kmh;
+
+        Kind(double appeal, int kmh) {
+            this.kmh = kmh;
             this.appeal = appeal;
         }
     }
 
-    /** A straight piece of road between two junctions. */
-    record Link(int from, int to, Kind kind) {}
+    /** A straight piece of road between two junctions. Only {@link #directed} roads heed that it is one-way. */
+    record Link(int from, int to, Kind kind, boolean oneWay) {}
 
     public final Projection projection;
     public final double halfWidth;
@@ -38,10 +43,23 @@ public final class Roads {
     final int[] exitTo;
     final Kind[] exitKind;
 
+    final List<Link> links;
+
+    /** Whether a one-way link has no exit at its end, so that no route can be driven back. */
+    final boolean directed;
+
     /** The junctions of the largest connected part, on which all traffic stays. */
     private final IntArrayList connected;
 
     Roads(int town, Projection projection, float[] x, float[] y, List<Link> links) {
+        this(town, projection, x, y, links, null);
+    }
+
+    /** @param connected if given, one-way links count, and leave these junctions connected */
+    private Roads(
+            int town, Projection projection, float[] x, float[] y, List<Link> links, @Nullable IntArrayList connected) {
+        this.links = links;
+        directed = connected != null;
         this.town = town;
         this.projection = projection;
         this.x = x;
@@ -49,7 +67,7 @@ public final class Roads {
         firstExit = new int[x.length + 1];
         for (Link link : links) {
             firstExit[link.from + 1]++;
-            firstExit[link.to + 1]++;
+            firstExit[link.to + 1] += directed && link.oneWay ? 0 : 1;
         }
         double east = 0;
         double north = 0;
@@ -66,10 +84,37 @@ public final class Roads {
         for (Link link : links) {
             exitKind[next[link.from]] = link.kind;
             exitTo[next[link.from]++] = link.to;
-            exitKind[next[link.to]] = link.kind;
-            exitTo[next[link.to]++] = link.from;
+            if (!directed || !link.oneWay) {
+                exitKind[next[link.to]] = link.kind;
+                exitTo[next[link.to]++] = link.from;
+            }
         }
-        connected = largestPart();
+        this.connected = connected == null ? largestPart() : connected;
+    }
+
+    /** The same roads, on which one-way links count, but for those that would trap a driver. */
+    Roads obeyingOneWays() {
+        List<Link> kept = links;
+        while (true) {
+            var roads = new Roads(town, projection, x, y, kept, connected);
+            List<Link> turned = kept.stream()
+                    .map(link -> new Link(link.to, link.from, link.kind, link.oneWay))
+                    .toList();
+            boolean[] there = new boolean[x.length];
+            boolean[] back = new boolean[x.length];
+            int reached = roads.partFrom(connected.getInt(0), there).size();
+            int reaching = new Roads(town, projection, x, y, turned, connected)
+                    .partFrom(connected.getInt(0), back)
+                    .size();
+            if (reached == connected.size() && reaching == connected.size()) {
+                return roads;
+            }
+            kept = kept.stream()
+                    .map(link -> there[link.from] == there[link.to] && back[link.from] == back[link.to]
+                            ? link
+                            : new Link(link.from, link.to, link.kind, false))
+                    .toList();
+        }
     }
 
     /** Makes a crooked grid: streets with gaps, a main road every eight blocks, a motorway every 64. */
@@ -85,14 +130,22 @@ public final class Roads {
                 x[junction] = (float) ((column - side / 2.0 + random.nextDouble(0.25, 0.75)) * blockMeters);
                 y[junction] = (float) ((row - side / 2.0 + random.nextDouble(0.25, 0.75)) * blockMeters);
                 if (column > 0 && (kindOfLine(row) != Kind.STREET || random.nextInt(10) > 0)) {
-                    links.add(new Link(junction - 1, junction, kindOfLine(row)));
+                    links.add(linkOfLine(row, junction - 1, junction));
                 }
                 if (row > 0 && (kindOfLine(column) != Kind.STREET || random.nextInt(10) > 0)) {
-                    links.add(new Link(junction - side, junction, kindOfLine(column)));
+                    links.add(linkOfLine(column, junction - side, junction));
                 }
             }
         }
         return new Roads(town, projection, x, y, links);
+    }
+
+    /** Three lines in eight are one-way, half of them each way. */
+    private static Link linkOfLine(int line, int from, int to) {
+        boolean oneWay = line % 8 == 0 || line % 8 == 4 || line % 8 == 5;
+        return oneWay && (line % 8 == 4 || line % 16 == 8)
+                ? new Link(to, from, kindOfLine(line), true)
+                : new Link(from, to, kindOfLine(line), oneWay);
     }
 
     private static Kind kindOfLine(int line) {
@@ -139,22 +192,24 @@ public final class Roads {
         boolean[] reached = new boolean[x.length];
         IntArrayList largest = new IntArrayList();
         for (int start = 0; start < x.length; start++) {
-            if (reached[start]) {
-                continue;
-            }
-            reached[start] = true;
-            IntArrayList part = IntArrayList.of(start);
-            for (int visited = 0; visited < part.size(); visited++) {
-                int junction = part.getInt(visited);
-                for (int exit = firstExit[junction]; exit < firstExit[junction + 1]; exit++) {
-                    if (!reached[exitTo[exit]]) {
-                        reached[exitTo[exit]] = true;
-                        part.add(exitTo[exit]);
-                    }
-                }
-            }
+            IntArrayList part = reached[start] ? largest : partFrom(start, reached);
             largest = part.size() > largest.size() ? part : largest;
         }
         return largest;
+    }
+
+    private IntArrayList partFrom(int start, boolean[] reached) {
+        reached[start] = true;
+        IntArrayList part = IntArrayList.of(start);
+        for (int visited = 0; visited < part.size(); visited++) {
+            int junction = part.getInt(visited);
+            for (int exit = firstExit[junction]; exit < firstExit[junction + 1]; exit++) {
+                if (!reached[exitTo[exit]]) {
+                    reached[exitTo[exit]] = true;
+                    part.add(exitTo[exit]);
+                }
+            }
+        }
+        return part;
     }
 }

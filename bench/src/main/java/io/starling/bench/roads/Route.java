@@ -2,7 +2,7 @@ package io.starling.bench.roads;
 
 import it.unimi.dsi.fastutil.HashCommon;
 
-/** A way along the roads, which many objects share. They shuttle on it, each at its own pace. */
+/** A way along the roads, which many objects share. They shuttle on it, or go round if it is made of loops, each at its own pace. */
 public final class Route {
     static final double STAYS = -1;
 
@@ -17,6 +17,7 @@ public final class Route {
     private final int town;
     private final int district;
     private final float[] corners;
+    private final boolean loops;
     private final double meters;
     private final double leaveMeters;
     private final double arriveMeters;
@@ -25,8 +26,9 @@ public final class Route {
      * Unless they are {@link #STAYS}, the part before {@code leaveMeters} lies in one hotspot and the part after
      * {@code arriveMeters} in another. An object shuttles on the first, moves on once, and shuttles on the second.
      */
-    Route(int town, float[] corners, double leaveMeters, double arriveMeters) {
+    Route(int town, float[] corners, boolean loops, double leaveMeters, double arriveMeters) {
         this.town = town;
+        this.loops = loops;
         int column = (int) Math.floor(corners[1] / DISTRICT_METERS);
         int row = (int) Math.floor(corners[2] / DISTRICT_METERS);
         district = HashCommon.murmurHash3((town * 1000 + row) * 1000 + column + 1);
@@ -51,22 +53,26 @@ public final class Route {
         return lap <= stretch ? lap : lap - 2 * stretch;
     }
 
+    private double along(double driven, double stretch) {
+        return loops ? driven - stretch * (long) (driven / stretch) : shuttle(driven, stretch);
+    }
+
     /** Says where on the route an object is that has driven so far. {@code lot}, from 0 to 1, sets it apart from the others. */
     public void aim(double driven, double lot, Position position) {
         if (leaveMeters == STAYS) {
-            double at = shuttle(driven + 2 * meters * lot, meters);
+            double at = along(driven + 2 * meters * lot, meters);
             aimAt(Math.abs(at), at >= 0, position);
             return;
         }
         double transfer = arriveMeters - leaveMeters;
         double sinceLeaving = driven + transfer - lot * MOVING_ON_METERS;
         if (sinceLeaving < 0) {
-            double at = shuttle(-sinceLeaving, leaveMeters);
+            double at = along(-sinceLeaving, leaveMeters);
             aimAt(leaveMeters - Math.abs(at), at >= 0, position);
         } else if (sinceLeaving < transfer) {
             aimAt(leaveMeters + sinceLeaving, true, position);
         } else {
-            double at = shuttle(sinceLeaving - transfer, meters - arriveMeters);
+            double at = along(sinceLeaving - transfer, meters - arriveMeters);
             aimAt(arriveMeters + Math.abs(at), at >= 0, position);
         }
     }

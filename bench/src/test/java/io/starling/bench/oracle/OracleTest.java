@@ -88,6 +88,36 @@ class OracleTest {
         assertThat(judge.finish().wrong()).isEqualTo(falsified);
     }
 
+    @Test
+    void tellsTrueFromFalseAnswersByRoad() {
+        City city = Plans.city(3, Scenario.ROADS, 0.0003);
+        Oracle judge = new Oracle(city, complaints::add);
+        ToyCluster toy = new ToyCluster(city, judge);
+        toy.write(12, 0, 0);
+        long snapshot = snapshotAt(22);
+        List<Query> queries = IntStream.range(0, 20)
+                .mapToObj(seat -> city.seats().standing(seat, 0, 22).query())
+                .toList();
+        queries.forEach(query -> toy.tell(query, snapshot, toy.answer(query, snapshot)));
+        judge.checkOlderThan(Integer.MIN_VALUE);
+        assertThat(complaints).isEmpty();
+        for (Query query : queries) {
+            Query.Builder wider = query.toBuilder();
+            wider.getNearestBuilder().setK(6);
+            List<Member> withoutFifth = toy.answer(wider.build(), snapshot);
+            withoutFifth.remove(4);
+            toy.tell(query, snapshot, withoutFifth);
+            List<Member> tooQuick = toy.answer(query, snapshot);
+            tooQuick.set(
+                    0,
+                    tooQuick.get(0).toBuilder()
+                            .setRoadSeconds(tooQuick.get(0).getRoadSeconds() - 0.001)
+                            .build());
+            toy.tell(query, snapshot, tooQuick);
+        }
+        assertThat(judge.finish().wrong()).isEqualTo(2L * queries.size());
+    }
+
     static IntStream seeds() {
         return IntStream.rangeClosed(1, 24);
     }

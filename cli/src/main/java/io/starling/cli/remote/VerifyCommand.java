@@ -90,6 +90,15 @@ public final class VerifyCommand implements Callable<Integer> {
                     "Have about two writes a second refused, and left missing for a while. That makes results near them stale.")
     boolean late;
 
+    /**
+     * It checks results by road, also while their map is replaced. It is off since it needs an admin's token and level 7, and counts
+     * among the space's maps. Turn it on wherever those allow. See journal/931-judging-answers-by-road.md.
+     */
+    @Option(
+            names = "--roads",
+            description = "Also rank by road, on a small map of its own that it keeps replacing. Needs the role admin.")
+    boolean roads;
+
     @Option(
             names = "--spaces",
             paramLabel = "NAME",
@@ -161,7 +170,8 @@ public final class VerifyCommand implements Callable<Integer> {
                     () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
             try (var history = new HistoryFile(file)) {
                 System.err.println("Recording through " + String.join(", ", target.gateways()));
-                Recorder.run(target, client, fleet, city, ownSeed, new Troubles(fillerLines, late), over, history);
+                Recorder.run(
+                        target, client, fleet, city, ownSeed, new Troubles(fillerLines, late), roads, over, history);
             }
             return file;
         }

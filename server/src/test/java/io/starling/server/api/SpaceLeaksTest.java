@@ -43,7 +43,7 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.SpacePrefix;
-import io.starling.roads.Town;
+import io.starling.roads.plain.Town;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

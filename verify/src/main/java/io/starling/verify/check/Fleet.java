@@ -52,7 +52,7 @@ final class Fleet {
         if (query.getCount()) {
             checkCount(event, query, answer);
         } else {
-            checkMembers(event, query, answer.getSnapshot(), answer.getMembersList(), detail);
+            checkMembers(event, query, answer, detail);
         }
     }
 
@@ -60,7 +60,7 @@ final class Fleet {
     private void checkCount(Event event, Query query, Answer answer) {
         findings.count("counts");
         long snapshot = answer.getSnapshot();
-        var question = new Question(query, List.of());
+        var question = new Question(query, List.of(), "");
         int least = 0;
         int most = 0;
         for (Life life : lives.values()) {
@@ -80,8 +80,12 @@ final class Fleet {
         }
     }
 
-    private void checkMembers(
-            Event event, Query query, long snapshot, List<Member> members, Function<Member, Detail> detail) {
+    private void checkMembers(Event event, Query query, Answer answer, Function<Member, Detail> detail) {
+        long snapshot = answer.getSnapshot();
+        List<Member> members = answer.getMembersList();
+        if (query.getNearest().hasRoad()) {
+            findings.count("results by road");
+        }
         if (query.hasIds()) {
             findings.count("results by id");
         }
@@ -97,7 +101,14 @@ final class Fleet {
         if (query.hasNearest() && members.size() > query.getNearest().getK()) {
             findings.add(Violation.EXTRA, event, () -> "more than k" + where.get());
         }
-        var question = new Question(query, members);
+        var question = new Question(query, members, answer.getMap());
+        if (!question.fitsItsMap(answer.getOffRoad())) {
+            findings.add(
+                    Violation.WRONG_MEMBER,
+                    event,
+                    () -> "the map '" + answer.getMap() + "', with offRoad " + answer.getOffRoad() + "," + where.get());
+            return;
+        }
         for (Life life : lives.values()) {
             Member member = byId.get(life.id);
             Life.Span span = life.at(snapshot);

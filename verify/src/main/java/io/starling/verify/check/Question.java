@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Question {
     /** The run's ids are ASCII, so this is the order of their bytes. */
-    static final Comparator<Member> RANK =
-            Comparator.comparingDouble(Member::getMeters).thenComparing(Member::getId);
+    static final Comparator<Member> RANK = Comparator.<Member>comparingLong(Ways::cost)
+            .thenComparingDouble(member -> member.hasRoadSeconds() || member.hasRoadMeters() ? 0 : member.getMeters())
+            .thenComparing(Member::getId);
 
     private static final double PRECISION_METERS = 0.001;
 
@@ -24,7 +25,11 @@ final class Question {
     private final double reachMeters;
     private final @Nullable Member last;
 
-    Question(Query query, List<Member> members) {
+    private final @Nullable Ways ways;
+
+    /** @param map the hash that the answer names, if it is by road */
+    Question(Query query, List<Member> members, String map) {
+        ways = Ways.of(query.getNearest(), map);
         this.query = query;
         var nearest = query.getNearest();
         centre = query.hasNearest()
@@ -41,16 +46,26 @@ final class Question {
 
     boolean mustHold(String id, State state, long snapshot) {
         return state.mustExistAt(snapshot)
-                && (reaches(state, -PRECISION_METERS) || winsTie(id, state))
+                && (ways != null
+                        ? reachesByRoad(id, state, ways)
+                        : reaches(state, -PRECISION_METERS) || winsTie(id, state))
                 && wants(id, state);
     }
 
     boolean mayHold(String id, State state, long snapshot) {
-        return state.mayExistAt(snapshot) && reaches(state, PRECISION_METERS) && wants(id, state);
+        return state.mayExistAt(snapshot)
+                && (ways != null ? reachesByRoad(id, state, ways) : reaches(state, PRECISION_METERS))
+                && wants(id, state);
     }
 
     boolean isRightDistance(Member member, State state) {
-        return !hasCentre() || Math.abs(member.getMeters() - meters(state)) <= PRECISION_METERS;
+        return (!hasCentre() || Math.abs(member.getMeters() - meters(state)) <= PRECISION_METERS)
+                && (ways == null || ways.cost(state) == Ways.cost(member));
+    }
+
+    /** Whether an answer by road names one of the run's maps, and is right about being off its roads. */
+    boolean fitsItsMap(boolean offRoad) {
+        return !query.getNearest().hasRoad() || (ways != null && ways.offRoad == offRoad);
     }
 
     boolean hasIncludedValues(Member member, State state) {
@@ -68,7 +83,8 @@ final class Question {
     }
 
     boolean isAsFar(State one, State other) {
-        return !hasCentre() || Math.abs(meters(one) - meters(other)) <= 2 * PRECISION_METERS;
+        return (!hasCentre() || Math.abs(meters(one) - meters(other)) <= 2 * PRECISION_METERS)
+                && (ways == null || ways.cost(one) == ways.cost(other));
     }
 
     boolean hasCentre() {
@@ -95,6 +111,15 @@ final class Question {
         Point point = state.pointAfter(query.getAheadSeconds());
         return centre.chordMeters(point) <= reachMeters + slackMeters
                 && centre.meters(point) <= reachMeters + slackMeters;
+    }
+
+    /** Costs are whole numbers, so nothing is in doubt at the edge. */
+    private boolean reachesByRoad(String id, State state, Ways known) {
+        long cost = known.cost(state);
+        return cost != Ways.NO_WAY
+                && (last == null
+                        || cost < Ways.cost(last)
+                        || (cost == Ways.cost(last) && id.compareTo(last.getId()) <= 0));
     }
 
     private boolean winsTie(String id, State state) {

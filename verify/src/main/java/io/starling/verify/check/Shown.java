@@ -13,18 +13,19 @@ import java.util.List;
  * @param members read only for a nearest query, whose reach they give
  * @param idsOnly whether it tells only who is in it, or how many are
  */
-record Shown(Query query, long snapshot, List<Member> members, boolean idsOnly) {
+record Shown(Query query, long snapshot, List<Member> members, String map, boolean idsOnly) {
     static Shown of(Query query, Answer answer, boolean moves) {
         return new Shown(
                 query,
                 answer.getSnapshot(),
                 answer.getMembersList(),
+                answer.getMap(),
                 query.getCount() || !(moves || query.hasNearest() || query.hasIds()));
     }
 
     /** Whether it would be another result for certain, had this object one of those states. */
     boolean differsInAny(String id, State state, Collection<State> others) {
-        var question = new Question(query, members);
+        var question = new Question(query, members, map);
         boolean isListed = members.stream().anyMatch(member -> member.getId().equals(id));
         if (query.hasNearest() ? isListed : question.mustHold(id, state, snapshot)) {
             return others.stream()

@@ -59,6 +59,7 @@ final class Stream {
         long through;
 
         private OptionalInt count = OptionalInt.empty();
+        private Change named = Change.getDefaultInstance();
         private boolean dropped;
 
         private Standing(Watch watch, long askedMicros) {
@@ -67,7 +68,11 @@ final class Stream {
         }
 
         Answer resultAt(long snapshot) {
-            var answer = Answer.newBuilder().setSnapshot(snapshot).addAllMembers(members.values());
+            var answer = Answer.newBuilder()
+                    .setSnapshot(snapshot)
+                    .addAllMembers(members.values())
+                    .setMap(named.getMap())
+                    .setOffRoad(named.getOffRoad());
             count.ifPresent(answer::setCount);
             return answer.build();
         }
@@ -129,6 +134,9 @@ final class Stream {
 
     private void onReceipt(Event event, Receipt receipt) {
         @Nullable Standing standing = unanswered.poll();
+        if (standing != null && standing.watch.getQuery().getNearest().hasRoad() && receipt.getNoRoom()) {
+            return; // The node has yet to fetch the map.
+        }
         if (standing == null
                 || standing.watch.getVersion() != receipt.getVersion()
                 || !receipt.getError().isEmpty()) {
@@ -148,6 +156,9 @@ final class Stream {
         }
         Change change = result.getChange();
         Map<Integer, Member> members = standing.members;
+        if (!change.getMap().isEmpty()) { // A line of changes names its map without a reset.
+            standing.named = change;
+        }
         if (change.getReset()) {
             members.clear();
             standing.count = change.hasCount() ? OptionalInt.of(change.getCount()) : OptionalInt.empty();

@@ -38,10 +38,18 @@ final class ClientWatch {
         standing.replace(query);
     }
 
+    void close() {
+        standing.close();
+    }
+
     void look(boolean withMembers) {
         long before = loop.nowMicros();
         QueryResult result = standing.result();
-        var answer = Answer.newBuilder().setSnapshot(result.snapshot()).setStale(result.stale());
+        var answer = Answer.newBuilder()
+                .setSnapshot(result.snapshot())
+                .setStale(result.stale())
+                .setMap(result.map())
+                .setOffRoad(result.offRoad());
         Kind kind = Kind.GLANCE;
         Query query = Query.getDefaultInstance();
         if (result.version() > 0) {
@@ -61,6 +69,7 @@ final class ClientWatch {
         long snapshot = changes.snapshot();
         boolean first = changes.first();
         int count = changes.size();
+        QueryResult whole = query.result();
         List<Member> left = changes.left();
         List<Member> entered = changes.entered();
         List<Member> moved = changes.moved();
@@ -69,17 +78,19 @@ final class ClientWatch {
             heard.addAll(entered);
             moved.forEach(member -> heard.replaceAll(old -> old.getId().equals(member.getId()) ? member : old));
             if (first || loop.nowMicros() - recordedMicros > HEARD_EVERY_MICROS) {
-                recordHeard(asked(version), snapshot, count);
+                recordHeard(asked(version), snapshot, count, whole);
             }
         });
     }
 
-    private void recordHeard(Asked asked, long snapshot, int count) {
+    private void recordHeard(Asked asked, long snapshot, int count, QueryResult whole) {
         recordedMicros = loop.nowMicros();
         Answer answer = Answer.newBuilder()
                 .setSnapshot(snapshot)
                 .addAllMembers(heard)
                 .setCount(count)
+                .setMap(whole.map())
+                .setOffRoad(whole.offRoad())
                 .build();
         loop.record(Event.of(Kind.HEARD, Event.CLIENT, asked.sentMicros, recordedMicros, asked.query, answer)
                 .withNote(standing.name() + "'s listener"));

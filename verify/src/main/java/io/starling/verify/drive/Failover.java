@@ -81,6 +81,7 @@ final class Failover implements Route {
 
     @Override
     public void giveUp() {
+        watched.forEach(ClientWatch::close);
         openSince.forEach((request, sent) -> loop.record(
                 Event.of(Kind.WRITE, Event.CLIENT, sent, loop.nowMicros(), request, WriteReply.getDefaultInstance())
                         .withNote("no reply")));

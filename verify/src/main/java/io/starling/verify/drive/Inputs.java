@@ -6,8 +6,10 @@ import io.starling.api.v1.Include;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Ring;
+import io.starling.api.v1.Road;
 import io.starling.client.Queries;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Draws places and queries, aimed at ties, edges, the poles and the 180th meridian. */
 final class Inputs {
@@ -33,7 +35,11 @@ final class Inputs {
 
     private final Box box;
 
-    Inputs(long seed, String tag, Box box) {
+    /** If it is set, half of all places are in its towns, and half of the nearest queries rank by road. */
+    private final @Nullable MapUser map;
+
+    Inputs(long seed, String tag, Box box, @Nullable MapUser map) {
+        this.map = map;
         this.random = new SplittableRandom(seed);
         this.tag = tag;
         this.box = box;
@@ -52,6 +58,9 @@ final class Inputs {
     }
 
     Place place() {
+        if (map != null && chance(0.5)) {
+            return inTown(map);
+        }
         if (chance(0.06)) {
             return inMiddle();
         }
@@ -104,6 +113,9 @@ final class Inputs {
         if ((query.hasNearest() || query.hasCircle()) && chance(0.25)) {
             query.setAheadSeconds(1 + random.nextInt(120));
         }
+        if (map != null && query.hasNearest() && chance(0.5)) {
+            query = byRoad(map, chance(0.9) ? inTown(map) : centre, k);
+        }
         var filter = Queries.having(tag);
         switch (random.nextInt(6)) {
             case 0 -> filter.addAll(FREE).addNone(CLAIMED);
@@ -143,6 +155,20 @@ final class Inputs {
     /** Values often equal a bound, and half of them have no short decimal. */
     double charge() {
         return random.nextInt(8) / (chance(0.5) ? 7.0 : 10.0);
+    }
+
+    private Query.Builder byRoad(MapUser user, Place centre, int k) {
+        boolean timed = chance(0.5);
+        var road = Road.newBuilder()
+                .setMap(user.name)
+                .setBy(timed ? Road.By.SECONDS : Road.By.METERS)
+                .setMax(random.nextInt(timed ? 1_800 : 10_000));
+        return Queries.nearest(centre.lon, centre.lat, k, road.build());
+    }
+
+    private Place inTown(MapUser user) {
+        long place = user.towns.get(random.nextInt(user.towns.size())).somePlace(random);
+        return new Place(io.starling.model.geo.Place.lon(place) / 1e7, io.starling.model.geo.Place.lat(place) / 1e7);
     }
 
     /** An id may come twice, and one in 121 is nobody's. */

@@ -13,6 +13,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Road;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
@@ -120,6 +121,12 @@ final class JsonForms {
         if (object.has("speed")) {
             member.setSpeed(object.get("speed").asDouble());
         }
+        if (object.has("roadSeconds")) {
+            member.setRoadSeconds(object.get("roadSeconds").asDouble());
+        }
+        if (object.has("roadMeters")) {
+            member.setRoadMeters(object.get("roadMeters").asDouble());
+        }
         if (object.has("heading")) {
             member.setHeading(object.get("heading").asDouble());
         }
@@ -132,6 +139,8 @@ final class JsonForms {
         message.getAllFields().forEach((field, value) -> {
             if (value instanceof Area area) {
                 object.putPOJO(field.getJsonName(), Map.of("type", "MultiPolygon", "coordinates", coordinates(area)));
+            } else if (message instanceof Road road && field.getNumber() == Road.BY_FIELD_NUMBER) {
+                object.put("by", road.getBy().name().toLowerCase(Locale.ROOT));
             } else if (value instanceof IdList ids) {
                 object.putPOJO(field.getJsonName(), ids.getValuesList());
             } else if (message instanceof Filter filter && field.getNumber() == Filter.WHERE_FIELD_NUMBER) {

@@ -23,6 +23,7 @@ public final class Recorder {
     private static final int LOOK_MS = 25;
     private static final int STATUS_MS = 250;
     private static final int REPLACE_MS = 400;
+    private static final int NEW_MAP_MS = 4000;
     private static final long STALL_MICROS = 150_000;
     private static final long SETTLE_MICROS = 30_000_000;
 
@@ -66,6 +67,7 @@ public final class Recorder {
      * Records until {@code over}, reads everything back, and then removes its objects and fences.
      *
      * @param client for the share of the traffic that fails over; the caller closes it
+     * @param byRoad whether it also has a road map, and queries by road
      * @param fleet the tag of its objects and the start of their ids, which nobody else in its space may use
      */
     public static void run(
@@ -75,10 +77,12 @@ public final class Recorder {
             Box box,
             long seed,
             Troubles troubles,
+            boolean byRoad,
             BooleanSupplier over,
             Consumer<Event> history)
             throws IOException {
-        var inputs = new Inputs(seed, fleet, box);
+        MapUser map = byRoad ? new MapUser(client.maps(), fleet, box) : null;
+        var inputs = new Inputs(seed, fleet, box, map);
         var recorder = new Recorder(new Loop(history), inputs, client, troubles);
         try {
             HttpClient http = target.http();
@@ -86,11 +90,15 @@ public final class Recorder {
                 recorder.gateways.add(new Gateway(recorder.loop, target, http, address));
             }
             recorder.loop.execute(() -> recorder.start(over));
+            if (map != null) {
+                recorder.loop.execute(() -> recorder.loop.every(NEW_MAP_MS, map::replace));
+            }
             recorder.loop.ended.join();
             client.write(recorder.movers.stream().map(Mover::lastRemoval).toList(), results -> {});
             recorder.fences.deleteAll();
         } finally {
             recorder.loop.stop();
+            Optional.ofNullable(map).ifPresent(MapUser::delete);
             recorder.threads.shutdown();
             recorder.gateways.forEach(gateway -> gateway.channel.shutdownNow());
         }

@@ -91,6 +91,7 @@ final class SocketWatch implements GatewayWatch.Link, WebSocket.Listener {
                     .setName(line.get("query").asText())
                     .setVersion(line.path("version").asLong())
                     .setError(line.path("error").asText())
+                    .setNoRoom(line.path("noRoom").asBoolean())
                     .setNumber(number(line.get("query")));
         } else {
             return; // The stream's id, or word of its end.
@@ -103,6 +104,7 @@ final class SocketWatch implements GatewayWatch.Link, WebSocket.Listener {
             return Change.newBuilder().setReset(true).setCount(line.get("count").asInt());
         }
         var change = Change.newBuilder().setReset(line.has("objects"));
+        change.setMap(line.path("map").asText()).setOffRoad(line.path("offRoad").asBoolean());
         line.path(change.getReset() ? "objects" : "entered").forEach(object -> change.addEntered(member(object)));
         line.path("moved").forEach(object -> change.addMoved(member(object)));
         line.path("left").forEach(id -> change.addLeft(number(id)));

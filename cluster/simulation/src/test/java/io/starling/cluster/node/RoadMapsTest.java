@@ -18,7 +18,7 @@ import io.starling.cluster.sim.World;
 import io.starling.model.BadInput;
 import io.starling.roads.Profile;
 import io.starling.roads.RoadMap;
-import io.starling.roads.Town;
+import io.starling.roads.plain.Town;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

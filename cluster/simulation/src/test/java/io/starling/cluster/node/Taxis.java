@@ -21,8 +21,8 @@ import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
 import io.starling.roads.RoadMap;
-import io.starling.roads.RoadOracle;
-import io.starling.roads.Town;
+import io.starling.roads.plain.RoadOracle;
+import io.starling.roads.plain.Town;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,7 +85,7 @@ final class Taxis {
 
     /** Answers may now name this town's map. */
     ByteBuffer know(Town streets) {
-        oracles.computeIfAbsent(RoadMap.text(streets.map.hash()), hash -> new RoadOracle(streets));
+        oracles.computeIfAbsent(RoadMap.text(streets.map.hash()), hash -> new RoadOracle(streets.roads));
         return streets.map.file();
     }
 

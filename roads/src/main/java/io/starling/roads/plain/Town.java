@@ -1,6 +1,9 @@
-package io.starling.roads;
+package io.starling.roads.plain;
 
 import io.starling.model.geo.Place;
+import io.starling.roads.Profile;
+import io.starling.roads.RoadMap;
+import io.starling.roads.plain.Streets.Street;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -8,17 +11,10 @@ import java.util.random.RandomGenerator;
 
 /** A random town: a crooked grid with gaps, one-way streets, bridges, fast roads and banned turns. */
 public final class Town {
-    /** Its places go from one junction to another. A pace is 0 if that direction is closed. */
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    public record Street(int from, int to, long[] places, int forwardPace, int backwardPace, boolean letsStop) {}
-
     private static final int[] PACES = {30_000, 72_000, 120_000, 120_000, 360_000, 720_000};
 
-    public final Profile profile;
     public final List<Street> streets = new ArrayList<>();
-    /** By arc, those into which one may turn. */
-    public final List<List<Integer>> turns = new ArrayList<>();
-
+    public final Streets roads;
     public final RoadMap map;
 
     private final int westE7;
@@ -27,7 +23,6 @@ public final class Town {
 
     /** It has so many junctions each way, which are that far apart. */
     public Town(long seed, Profile profile, int westE7, int southE7, int junctions, int blockE7) {
-        this.profile = profile;
         this.westE7 = westE7;
         this.southE7 = southE7;
         sideE7 = junctions * blockE7;
@@ -44,18 +39,8 @@ public final class Town {
                 }
             }
         }
-        var builder = new MapBuilder(profile);
-        streets.forEach(each -> builder.addEdge(each.places, each.forwardPace, each.backwardPace, each.letsStop));
-        for (int arc = 0; arc < 2 * streets.size(); arc++) {
-            turns.add(new ArrayList<>());
-            for (int next = 0; next < 2 * streets.size(); next++) {
-                if (end(arc) == end(next ^ 1) && pace(arc) != 0 && pace(next) != 0 && random.nextInt(12) > 0) {
-                    turns.get(arc).add(next);
-                    builder.allowTurn(arc, next);
-                }
-            }
-        }
-        map = builder.build();
+        roads = new Streets(profile, streets, (from, into) -> random.nextInt(12) > 0);
+        map = roads.map;
     }
 
     /** About 2 km across, with its middle at 13.4, 52.5. */
@@ -63,23 +48,15 @@ public final class Town {
         return new Town(seed, Profile.CAR, 133_900_000, 524_900_000, 12, 17_000);
     }
 
-    public int pace(int arc) {
-        return arc % 2 == 0 ? streets.get(arc / 2).forwardPace : streets.get(arc / 2).backwardPace;
-    }
-
     /** Many are exactly at a corner, or near one. Some are off the roads. */
     public long somePlace(RandomGenerator random) {
-        long[] places = streets.get(random.nextInt(streets.size())).places;
+        long[] places = streets.get(random.nextInt(streets.size())).places();
         long corner = places[random.nextInt(places.length)];
         return switch (random.nextInt(4)) {
             case 0 -> corner;
             case 1 -> near(corner, 2_000, random);
             default -> near(Place.of(westE7 + sideE7 / 2, southE7 + sideE7 / 2), sideE7 / 2 + 30_000, random);
         };
-    }
-
-    private int end(int arc) {
-        return arc % 2 == 0 ? streets.get(arc / 2).to : streets.get(arc / 2).from;
     }
 
     private void addStreet(int from, int to, long[] corners, int blockE7, RandomGenerator random) {
