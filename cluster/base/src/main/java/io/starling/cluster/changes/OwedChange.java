@@ -71,7 +71,14 @@ public class OwedChange {
         foldedBytes = length;
     }
 
-    private void append(byte[] change, int offset, int length, long snapshot) {
+    /** Empties it for another result. */
+    public final void clear() {
+        changes.clear(KEPT_BYTES);
+        foldedBytes = 0;
+    }
+
+    /** Adds a change without folding. Only the first may be a reset. */
+    public final void append(byte[] change, int offset, int length, long snapshot) {
         var unused = changes.room(HEADER_BYTES + length);
         changes.varint(snapshot);
         changes.varint(length);

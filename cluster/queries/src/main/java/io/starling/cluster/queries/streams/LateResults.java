@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
 final class LateResults implements HeldResults.Sink {
     /** What a gateway's slow streams share. It is apart from all that the others use, so they never go short for it. */
     static final class Shared {
-        private final OwedChange.Folder folder = new OwedChange.Folder();
+        private final OwedResults.Folder folder = new OwedResults.Folder();
         private final Share share;
         private long bytes;
 
@@ -33,18 +33,8 @@ final class LateResults implements HeldResults.Sink {
         }
     }
 
-    private static final class Owed extends OwedChange {
-        long snapshot;
-        boolean more;
-
-        Owed(boolean moves) {
-            super(moves, NetChange.Leavers.NAMELESS);
-        }
-    }
-
-    private static final class Lap {
-        /** In the order of their last changes. */
-        final Int2ObjectLinkedOpenHashMap<Owed> results = new Int2ObjectLinkedOpenHashMap<>();
+    private final class Lap {
+final OwedResults results = new OwedResults(shared.folder, wantsMoves);
 
         ByteString receipts = ByteString.EMPTY;
         List<Progress.Builder> progress = List.of();
@@ -54,7 +44,7 @@ final class LateResults implements HeldResults.Sink {
     private final ProtoBuffer receipts;
     private final IntPredicate wantsMoves;
     private final ArrayDeque<Lap> sealed = new ArrayDeque<>();
-    private Lap gathering = new Lap();
+    private Lap gathering;
     private long bytes;
 
     /** @param receipts where the stream's receipts gather */
@@ -62,6 +52,7 @@ final class LateResults implements HeldResults.Sink {
         this.shared = shared;
         this.receipts = receipts;
         this.wantsMoves = wantsMoves;
+gathering = new Lap();
     }
 
     boolean isEmpty() {
@@ -78,28 +69,21 @@ final class LateResults implements HeldResults.Sink {
 
     @Override
     public void add(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
-        Owed owed = gathering.results.getAndMoveToLast(number);
-        long bytesBefore = owed == null ? 0 : owed.bytes();
-        if (owed == null) {
-            owed = new Owed(wantsMoves.test(number));
-            gathering.results.put(number, owed);
-        }
-        owed.snapshot = snapshot;
-        owed.more = more;
-        owed.add(change, offset, length, snapshot, shared.folder);
-        count(owed.bytes() - bytesBefore);
+        long bytesBefore = gathering.results.bytes();
+gathering.results.add(snapshot, number, change, offset, length, more);
+count(gathering.results.bytes() - bytesBefore);
     }
 
     /** What is sealed stays, since it comes before the receipt that gives the number to another query. */
     void discard(int number) {
-        Owed owed = gathering.results.remove(number);
-        count(owed == null ? 0 : -owed.bytes());
+        gathering.results.discard(number);
     }
 
     void seal(List<Progress.Builder> progress) {
         gathering.receipts = ByteString.copyFrom(receipts.array(), 0, receipts.size());
         gathering.progress = new ArrayList<>(progress);
         receipts.clear(0);
+gathering.results.seal();
         sealed.add(gathering);
         gathering = new Lap();
     }
@@ -115,13 +99,13 @@ final class LateResults implements HeldResults.Sink {
     List<Progress.Builder> takeSome(HeldResults to, int mostBytes) {
         Lap lap = sealed.getFirst();
         while (!lap.results.isEmpty() && to.bytes() < mostBytes) {
-            int number = lap.results.firstIntKey();
-            Owed owed = lap.results.removeFirst();
-            count(-owed.bytes());
-            ChangeBuffer change = owed.fold(owed.snapshot, shared.folder);
-            to.add(owed.snapshot, number, change.array(), 0, change.size(), owed.more);
-        }
-        return lap.results.isEmpty() ? sealed.removeFirst().progress : List.of();
+            lap.results.takeOne(to);
+}
+if (!lap.results.isEmpty()) {
+return List.of();
+}
+count(-lap.results.bytes());
+return sealed.removeFirst().progress;
     }
 
     /** Gives its memory back. It is not used again. */

@@ -171,7 +171,10 @@ final class Outlet {
                 owed.seal(withheld);
             }
             sendSome(owed, nowNanos);
-            late = owed.isEmpty() ? null : owed;
+            if (owed.isEmpty()) {
+owed.close();
+late = null;
+}
         }
         withheld.clear();
     }
