@@ -26,6 +26,11 @@ final class Feeder {
     /** While set, progress calls every query stale by itself. */
     boolean hostsAreLate;
 
+    boolean allAreStale;
+
+    /** How much newer the progress is on all but each gateway's first stream. */
+    long leadOfLaterStreams;
+
     Feeder(List<ScriptedGateway> gateways) {
         this.gateways = gateways;
         gateways.forEach(gateway -> gateway.onWatchOp = (stream, op) -> {
@@ -42,7 +47,9 @@ final class Feeder {
             for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
                 stream.pong = stream.ping;
                 var frame = WatchFrame.newBuilder().setSnapshot(snapshot).setProgress(stream.progress(snapshot));
-                if (hostsAreLate) {
+                frame.getProgressBuilder().setStale(allAreStale)
+.setSnapshot(snapshot + (gateway.subscribers.indexOf(stream) == 0 ? 0 : leadOfLaterStreams));
+if (hostsAreLate) {
                     frame.getProgressBuilder()
                             .addAllExcept(servedOn(stream).numbers.values())
                             .getStaleBecauseBuilder()

@@ -67,6 +67,19 @@ class WatchThreadsTest extends TwoGateways {
     }
 
     @Test
+    void aThreadThatHasFallenBehindPassesQueriesOnThoughAllResultsAreStale() {
+        StarlingClient client = watch(140, options().concurrentListeners(true));
+        feeder.allAreStale = true;
+        resultsPerMilli = 10;
+        pass(2000, true);
+        assertThat(client.watchMetrics()).map(WatchMetrics::queries).containsExactly(140, 0);
+
+        feeder.leadOfLaterStreams = 1_000_000;
+        pass(2000, true);
+        assertThat(client.watchMetrics().get(1).queries()).isGreaterThan(20);
+    }
+
+    @Test
     void onePauseStartsNoThread() {
         StarlingClient client = watch(140, options().concurrentListeners(true));
         resultsPerMilli = 1;

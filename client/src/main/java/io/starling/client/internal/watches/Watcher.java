@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.grpc.Status;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StaleCause;
@@ -79,8 +80,9 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
      *
      * @param load how busy it has been in both of the last two windows, so that one pause counts for nothing
      * @param takesQueries whether it has a stream that is fresh
+     * @param snapshot the newest that any of its streams has reached, fresh or not
      */
-    record Standing(WatchMetrics metrics, double load, boolean takesQueries) {}
+    record Standing(WatchMetrics metrics, double load, boolean takesQueries, long snapshot) {}
 
     private final Loop loop;
     private final Team team;
@@ -105,7 +107,7 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
 
     private final AtomicInteger queryCount = new AtomicInteger();
 
-    private volatile Standing standing = new Standing(new WatchMetrics(0, 0, 0, List.of()), 0, false);
+    private volatile Standing standing = new Standing(new WatchMetrics(0, 0, 0, List.of()), 0, false, 0);
 
     /** Whether moving more queries here would only make them wait longer. */
     private volatile boolean owesResults;
@@ -477,17 +479,26 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
         standing = new Standing(
                 new WatchMetrics(queryCount(), shares.busy(), shares.inListeners(), lags),
                 Math.min(shares.busy(), standing.metrics.busy()),
-                streams.stream().anyMatch(stream -> stream.isFresh(now)));
+                streams.stream().anyMatch(stream -> stream.isFresh(now)), newestSnapshot());
+    }
+
+    private long newestSnapshot() {
+        return streams.stream().mapToLong(stream -> stream.coverage.newest()).max().orElse(0);
+    }
+
+    /** Moves would only add to the work of a cluster that is late. But this thread may be late too, whatever else is stale. */
+    private boolean gainsBy(Watcher taker) {
+        Standing other = taker.standing;
+        return !taker.owesResults
+                && (other.takesQueries || MICROSECONDS.toNanos(other.snapshot - newestSnapshot()) > Freshness.NANOS)
+                && streams.stream().noneMatch(WatchStream::hasLateHosts);
     }
 
     /** Passes some queries to another watcher. Their listeners have heard all that this one has to tell. */
     private void relieve(long now) {
         long due = Math.min(MOST_MOVES_AT_ONCE, (now - relievedNanos) / NANOS_PER_MOVE);
         relievedNanos = now;
-        if (relief == null
-                || !relief.taker.standing.takesQueries
-                || relief.taker.owesResults
-                || streams.stream().anyMatch(WatchStream::hasLateHosts)) {
+        if (relief == null || !gainsBy(relief.taker)) {
             return;
         }
         Watcher taker = relief.taker;

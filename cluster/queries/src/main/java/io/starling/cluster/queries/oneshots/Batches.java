@@ -77,7 +77,11 @@ public final class Batches {
 
     /** Replies to those whose outcome is known. */
     public void reply() {
-        for (Batch batch : List.copyOf(pending)) {
+lookedForRoom = false;
+if (pending.isEmpty()) {
+return;
+}
+for (Batch batch : List.copyOf(pending)) {
             plans.publish(batch);
             var verdicts = new Verdicts(
                     timeline, batch.queries.get(0).request.search().space, batch.reply.isShownIds(), env.nanos());
@@ -94,7 +98,6 @@ public final class Batches {
             }
         }
         while (endLargest()) {}
-        lookedForRoom = false;
     }
 
     /** Comes before a call is let in. If it is small and finds no room, a large batch ends for it. */

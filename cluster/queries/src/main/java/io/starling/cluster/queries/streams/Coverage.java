@@ -106,6 +106,15 @@ final class Coverage {
         return ties.isEmpty() ? otherwise : lead;
     }
 
+    /** No query is {@link #behind} this snapshot. */
+    long oldest() {
+        long oldest = gaps.oldestOpen();
+        for (int i = 0; i < ties.size(); i++) {
+            oldest = Math.min(oldest, ties.get(i).newest());
+        }
+        return oldest;
+    }
+
     /** The queries that have had a result and are not known to be exact at the snapshot. */
     BitSet notAt(long snapshot) {
         BitSet numbers = numbersOf(tie -> !tie.covers(snapshot));

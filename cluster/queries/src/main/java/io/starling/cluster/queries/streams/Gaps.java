@@ -84,6 +84,15 @@ final class Gaps {
         }
     }
 
+    /** The start of the oldest that has not ended, or the greatest value. */
+    long oldestOpen() {
+        long oldest = Long.MAX_VALUE;
+        for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+            oldest = ends[number] == OPEN ? Math.min(oldest, starts[number]) : oldest;
+        }
+        return oldest;
+    }
+
     void addOpenBefore(long snapshot, BitSet to) {
         for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
             if (ends[number] == OPEN && starts[number] < snapshot) {
