@@ -46,7 +46,8 @@ import java.util.stream.Stream;
 /**
  * Times the query thread of a gateway with an eighth of the full load's queries, among real hosts and relays. Each host has one
  * box of a square grid, and the relays' bundles arrive over half a round. Run by hand, with the boxes along a side, the
- * milliseconds of a round, and k. Above 5, each rider also excludes an id of its own.
+ * milliseconds of a round, k, and the milliseconds by which a quarter of the relays are late. With a k above 5, each rider also
+ * excludes an id of its own.
  */
 final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private static final int OBJECTS = 1 << 19;
@@ -65,6 +66,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private final Set<String> loading = new HashSet<>();
     private final int roundMillis;
     private final int k;
+private final int lateMillis;
     private final FeedPublisher publisher;
     private final Env leader;
     private final List<QueryPort.Stream> streams;
@@ -73,8 +75,9 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private long usedNanos;
     private long sentBytes;
 
-    private ManyHostsBenchmark(int across, int roundMillis, int k) {
-        this.k = k;
+    private ManyHostsBenchmark(int across, int roundMillis, int k, int lateMillis) {
+this.k = k;
+this.lateMillis = lateMillis;
         this.roundMillis = roundMillis;
         SimNode ledger = world.node("ledger").boot();
         publisher = Relayed.spawn(ledger, Address.LEDGER, env -> new FeedActor(new FeedPublisher(env)))
@@ -124,7 +127,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
         new ManyHostsBenchmark(
                         Integer.parseInt(args[0]),
                         Integer.parseInt(args[1]),
-                        args.length > 2 ? Integer.parseInt(args[2]) : 5)
+                        args.length > 2 ? Integer.parseInt(args[2]) : 5, args.length > 3 ? Integer.parseInt(args[3]) : 0)
                 .run();
     }
 
@@ -210,7 +213,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
                             @Override
                             public void send(Address to, Envelope message, Traffic traffic) {
                                 Envelope copy = Envelopes.parse(message.toByteString());
-                                long delayNanos = to.equals(GATEWAY) ? millis(roundMillis) * number / (2 * RELAYS) : 0;
+                                long delayNanos = to.equals(GATEWAY) ? millis(roundMillis) * number / (2 * RELAYS) + millis(number % 4 == 0 ? lateMillis : 0) : 0;
                                 env.schedule(delayNanos, () -> env.send(to, copy, traffic));
                             }
                         }));

@@ -13,7 +13,7 @@ import java.util.Arrays;
 /**
  * The entries that wait until all their plan's hosts have reached their snapshot. They are copies, since one that waits
  * long must not keep a whole frame alive. Most wait for a part of one cut, so all plans' go one after another into one
- * log, and each plan's form a list through it. When the log is full, the lists are copied into a new one.
+ * log, and each plan's form a list through it, by their snapshots. When the log is full, the lists are copied into a new one.
  *
  * <p>A record holds the position of the next in its list (4 bytes), the snapshot (8), and the entry.
  */
@@ -41,7 +41,8 @@ final class Backlogs {
     private static final int LAST = 1;
     private static final int BYTES = 2;
     private static final int OLDEST = 3;
-    private static final int COLUMNS = 4;
+    private static final int NEWEST = 4;
+private static final int COLUMNS = 5;
 
     private final PartialEntries.Reader cursor = new PartialEntries.Reader();
     private final IntArrayList freeRows = new IntArrayList();
@@ -61,7 +62,7 @@ final class Backlogs {
         share.settle(liveBytes);
     }
 
-    /** The array that all entries lie in, until the next is added. A plan's lie in the order in which they came. */
+    /** The array that all entries lie in, until the next is added. A part's lie in the order in which they came. */
     byte[] bytes() {
         return log;
     }
@@ -123,17 +124,24 @@ final class Backlogs {
         if (row == NONE) {
             return;
         }
-        for (int at = unlinkAll(row), next; at != NONE; at = next) {
-            next = next(at);
-            if (snapshotAt(at) > snapshot) {
-                link(row, at, lengthAt(log, at));
-            }
-        }
-        if (rows[row + FIRST] == NONE) {
-            freeRows.add(row);
-            plan.backlog = NONE;
-            end = liveBytes == 0 ? 0 : end;
-        }
+        if (rows[row + NEWEST] > snapshot) {
+int at = (int) rows[row + FIRST];
+for (; snapshotAt(at) <= snapshot; at = next(at)) {
+count(row, -lengthAt(log, at));
+}
+rows[row + FIRST] = at;
+rows[row + OLDEST] = snapshotAt(at);
+return;
+}
+unlinkAll(row);
+freeRows.add(row);
+plan.backlog = NONE;
+if (liveBytes == 0) {
+// The next round's then lie one after another.
+end = 0;
+rowsEnd = 0;
+freeRows.clear();
+}
     }
 
     void clear(Plan plan) {
@@ -155,29 +163,46 @@ final class Backlogs {
     }
 
     private int newRow() {
-        if (!freeRows.isEmpty()) {
-            return freeRows.popInt();
-        }
-        if (rowsEnd == rows.length) {
-            rows = Arrays.copyOf(rows, 2 * rowsEnd + COLUMNS);
-        }
-        unlinkAll(rowsEnd);
-        rowsEnd += COLUMNS;
-        return rowsEnd - COLUMNS;
+        int row = freeRows.isEmpty() ? rowsEnd : freeRows.popInt();
+if (row == rows.length) {
+rows = Arrays.copyOf(rows, 2 * row + COLUMNS);
+}
+rowsEnd = Math.max(rowsEnd, row + COLUMNS);
+// Known already, so that nothing waits for the row to come into the cache.
+rows[row + FIRST] = NONE;
+rows[row + BYTES] = 0;
+return row;
     }
 
     private void link(int row, int position, int length) {
-        if (rows[row + FIRST] == NONE) {
-            rows[row + FIRST] = position;
-        } else {
-            INTS.set(log, (int) rows[row + LAST], position);
-        }
-        INTS.set(log, position, NONE);
-        rows[row + LAST] = position;
-        rows[row + BYTES] += length;
-        rows[row + OLDEST] = Math.min(rows[row + OLDEST], snapshotAt(position));
-        liveBytes += length;
-    }
+        long snapshot = snapshotAt(position);
+int before = NONE;
+int after = (int) rows[row + FIRST];
+if (after != NONE && snapshot >= rows[row + NEWEST]) {
+before = (int) rows[row + LAST];
+after = NONE;
+}
+for (; after != NONE && snapshotAt(after) <= snapshot; after = next(after)) {
+before = after;
+}
+INTS.set(log, position, after);
+if (before == NONE) {
+rows[row + FIRST] = position;
+rows[row + OLDEST] = snapshot;
+} else {
+INTS.set(log, before, position);
+}
+if (after == NONE) {
+rows[row + LAST] = position;
+rows[row + NEWEST] = snapshot;
+}
+count(row, length);
+}
+
+private void count(int row, int bytes) {
+rows[row + BYTES] += bytes;
+liveBytes += bytes;
+}
 
     /** Empties the row, and returns where its list began. */
     private int unlinkAll(int row) {
@@ -185,7 +210,6 @@ final class Backlogs {
         liveBytes -= rows[row + BYTES];
         rows[row + FIRST] = NONE;
         rows[row + BYTES] = 0;
-        rows[row + OLDEST] = Long.MAX_VALUE;
         return first;
     }
 

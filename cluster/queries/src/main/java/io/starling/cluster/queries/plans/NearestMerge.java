@@ -40,17 +40,21 @@ final class NearestMerge {
 
     private static final int LEAST_SPARE_BYTES = 512;
 
-    /** The members' rows by rank. */
+    /**
+     * The members' rows by rank. After them come the <em>departed</em>, which the reader holds and which have left their part,
+     * perhaps for another. They keep their ids, since a key alone may come back as another object's.
+     */
     private long[] rows = new long[0];
 
     private byte[] encoded = new byte[0];
-    private final Departures departures = new Departures();
+    
 
     /** Where the next member goes in {@link #encoded}, and how much of what lies before is in use. */
     private int end;
 
     private int usedBytes;
     private int size;
+private int departed;
 
     /** Members at this distance or beyond may be missing. */
     private double horizonMeters = Double.POSITIVE_INFINITY;
@@ -64,7 +68,7 @@ final class NearestMerge {
     }
 
     long bytes() {
-        return encoded.length + departures.bytes() + (long) Long.BYTES * rows.length;
+        return encoded.length + (long) Long.BYTES * rows.length;
     }
 
     /** The distance of the member with this rank, from 0. */
@@ -79,7 +83,9 @@ final class NearestMerge {
 
     /** The reader is about to get a reset. */
     void forgetSent() {
-        departures.clear();
+        while (departed > 0) {
+drop(size);
+}
         for (int rank = 0; rank < size; rank++) {
             rows[rank * COLUMNS + STORED] &= ~SENT;
         }
@@ -87,8 +93,8 @@ final class NearestMerge {
 
     /** Reads a word of each line that a change will need, and returns their sum. */
     long fetch() {
-        long sum = encoded.length + departures.fetch();
-        for (int word = 0; word < Math.min(FETCHED_WORDS, size * COLUMNS); word += Long.BYTES) {
+        long sum = encoded.length;
+        for (int word = 0; word < Math.min(FETCHED_WORDS, Math.min(rows.length, (size + 1) * COLUMNS)); word += Long.BYTES) {
             sum += rows[word];
         }
         return sum;
@@ -124,25 +130,44 @@ final class NearestMerge {
 
     /** Writes what turns the reader's members into the first k. The parts stand at one snapshot. */
     void diff(int k, ChangeBuffer change, PackedMember scratch) {
-        for (int row = 0; row < Math.min(k, size) * COLUMNS && !departures.isEmpty(); row += COLUMNS) {
-            if ((rows[row + STORED] & SENT) == 0
-                    && departures.takeBack((int) rows[row + NAME], encoded, idAt(row), idBytes(row), change)) {
-                rows[row + STORED] |= SENT;
-            }
-        }
+        for (int row = 0; row < Math.min(k, size) * COLUMNS && departed > 0; row += COLUMNS) {
+if ((rows[row + STORED] & SENT) == 0) {
+takeBack(row, change);
+}
+}
         for (int rank = 0; rank < size; rank++) {
             int row = rank * COLUMNS;
             long stored = rows[row + STORED];
-            if (rank >= k) {
-                unsend(row);
-            } else if ((stored & (SENT | CHANGED)) != SENT) {
+            if (rank >= k && (stored & SENT) != 0) {
+change.left((int) rows[row + NAME]);
+rows[row + STORED] = stored & ~SENT;
+} else if (rank < k && (stored & (SENT | CHANGED)) != SENT) {
                 write(row, (stored & SENT) != 0, change, scratch);
                 rows[row + STORED] = (stored & ~(CHANGED | RESTATED)) | SENT;
             }
         }
-        departures.moveTo(change);
+        while (departed > 0) {
+change.left((int) rows[size * COLUMNS + NAME]);
+drop(size);
+}
         if (encoded.length / 4 > usedBytes + LEAST_SPARE_BYTES) {
             compact(0);
+        }
+    }
+
+    /** If this very object has departed, the reader still holds it. If another with its key has, that one is replaced. */
+    private void takeBack(int row, ChangeBuffer change) {
+        int key = (int) rows[row + NAME];
+        for (int rank = size; rank < size + departed; rank++) {
+            if ((int) rows[rank * COLUMNS + NAME] == key) {
+                if (compareIds(row, rank * COLUMNS) == 0) {
+                    rows[row + STORED] |= SENT;
+                } else {
+                    change.left(key, true);
+                }
+                drop(rank);
+                return;
+            }
         }
     }
 
@@ -184,12 +209,13 @@ final class NearestMerge {
     }
 
     private void enter(long name, PackedMember member) {
-        if (size * COLUMNS == rows.length) {
-            rows = Arrays.copyOf(rows, Math.max(USUAL_SLOTS, 2 * size) * COLUMNS);
-        }
+        if ((size + departed) * COLUMNS == rows.length) {
+rows = Arrays.copyOf(rows, Math.max(USUAL_SLOTS * COLUMNS, 2 * rows.length));
+}
         int length = PackedMember.KEPT_REPORT_BYTES + member.idBytes + member.stateBytes;
         long offset = allocate(length);
-        int row = size++ * COLUMNS;
+        copyRow(size, size + departed);
+int row = size++ * COLUMNS;
         rows[row + NAME] = name;
         rows[row + STORED] = offset << OFFSET_SHIFT | (long) length << BYTES_SHIFT | (long) member.idBytes << ID_SHIFT;
         System.arraycopy(member.bytes(), member.idAt, encoded, idAt(row), idBytes(row));
@@ -197,10 +223,24 @@ final class NearestMerge {
     }
 
     private void leave(int rank) {
-        unsend(rank * COLUMNS);
-        usedBytes -= room(length(rank * COLUMNS));
         moveRow(rank, --size);
-    }
+departed++;
+if ((rows[size * COLUMNS + STORED] & SENT) == 0) {
+drop(size);
+}
+}
+
+/** Takes one of the departed. */
+private void drop(int rank) {
+usedBytes -= room(length(rank * COLUMNS));
+copyRow(size + --departed, rank);
+}
+
+private void copyRow(int from, int to) {
+for (int column = 0; column < COLUMNS; column++) {
+rows[to * COLUMNS + column] = rows[from * COLUMNS + column];
+}
+}
 
     /** Stores all but the id, and moves the member to its new rank. */
     private void store(int rank, PackedMember member) {
@@ -249,26 +289,18 @@ final class NearestMerge {
         rows[to * COLUMNS + STORED] = stored;
     }
 
-    private void unsend(int row) {
-        if ((rows[row + STORED] & SENT) != 0) {
-            rows[row + STORED] &= ~SENT;
-            departures.add((int) rows[row + NAME], encoded, idAt(row), idBytes(row));
-        }
-    }
+    
 
     private boolean precedes(int row, int other) {
         if (rows[row + METERS] != rows[other + METERS]) {
             return rows[row + METERS] < rows[other + METERS];
         }
-        return Arrays.compareUnsigned(
-                        encoded,
-                        idAt(row) + 1,
-                        idAt(row) + idBytes(row),
-                        encoded,
-                        idAt(other) + 1,
-                        idAt(other) + idBytes(other))
-                < 0;
-    }
+        return compareIds(row, other) < 0;
+}
+
+private int compareIds(int row, int other) {
+return Arrays.compareUnsigned(encoded, idAt(row) + 1, idAt(row) + idBytes(row), encoded, idAt(other) + 1, idAt(other) + idBytes(other));
+}
 
     private static long nameOf(int part, ChangeReader member) {
         return (long) part << Integer.SIZE | Integer.toUnsignedLong(member.key());
@@ -322,8 +354,7 @@ final class NearestMerge {
         int neededBytes = Math.addExact(usedBytes, moreBytes);
         byte[] moved = new byte[Math.addExact(neededBytes, Math.max(LEAST_SPARE_BYTES, neededBytes / 2))];
         end = 0;
-        for (int row = 0; row < size * COLUMNS; row += COLUMNS) {
-            System.arraycopy(encoded, offset(row), moved, end, length(row));
+        for (int row = 0; row < (size + departed) * COLUMNS; row += COLUMNS) { System.arraycopy(encoded, offset(row), moved, end, length(row));
             setOffset(row, end);
             end += room(length(row));
         }

@@ -76,8 +76,10 @@ public abstract class Plan {
     /** Its row in {@link Backlogs}. */
     int backlog = Backlogs.NONE;
 
-    /** The number of the host or scout whose next snapshot may let it publish, or 0. */
-    int awaited;
+    /** The number of the host or scout that must come to a snapshot before it can publish, or 0. */
+int awaited;
+
+long awaitedAt;
 
     /** A snapshot at which its reader's result was exact, or 0 if it needs a reset. While it is live, so are later ones. */
     long exactAt;

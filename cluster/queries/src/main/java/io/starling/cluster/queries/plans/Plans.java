@@ -31,7 +31,10 @@ public final class Plans implements Hosts.Listener {
     /** Below this the upkeep of results cannot be why the thread is short of time. */
     private static final double LEAST_LOAD_TO_SHED = 0.3;
 
-    /** An entry that may end its part, or one more in a backlog that is too long. It waits for its snapshot's report. */
+    /** A plan that has ended may be kept for so long, by a late host's list of those that wait. */
+private static final long UNTIDY_MICROS = 1_000_000;
+
+/** An entry that may end its part, or one more in a backlog that is too long. It waits for its snapshot's report. */
     private record Notice(long part, PartialEntries.Kind kind, double load) {}
 
     /** Any thread may use it. */
@@ -178,7 +181,7 @@ public final class Plans implements Hosts.Listener {
 
     @Override
     public void onReported(HostLink link) {
-        publisher.onReported(link.number);
+        publisher.onReported(link.number, link.reported.newest());
         notices.forEach(this::onNotice);
         notices.clear();
     }
@@ -262,7 +265,7 @@ public final class Plans implements Hosts.Listener {
         idQueries.review(env.nanos(), this::resume);
         dear.tick(env.nanos());
         placer.tidy();
-        publisher.tidy();
+        publisher.tidy(timeline.newest() - UNTIDY_MICROS);
     }
 
     public void describe(GatewayStatus.Builder status) {

@@ -37,8 +37,7 @@ final class Publisher {
     private final ChangeReader changeReader = new ChangeReader();
     private final ChangeBuffer change = new ChangeBuffer();
 
-    /** By the number of the host. */
-    private final Int2ObjectMap<List<Plan>> awaiting = new Int2ObjectLinkedOpenHashMap<>();
+    private final Awaiting awaiting = new Awaiting();
 
     private final ArrayDeque<Audience> withTouched = new ArrayDeque<>();
 
@@ -82,7 +81,8 @@ final class Publisher {
             return true;
         }
         backlogs.add(plan, snapshot, entry);
-        if (plan.unbegunParts == 0 || !plan.search.isNearest()) {
+        boolean waitsAnyway = plan.isLive() && plan.awaited != 0 && plan.awaitedAt <= snapshot;
+if (!waitsAnyway && (plan.unbegunParts == 0 || !plan.search.isNearest())) {
             touch(plan);
         }
         if (plan.merge != null && plan.isPlaced() && backlogs.isTooLong(plan, snapshot)) {
@@ -129,24 +129,12 @@ final class Publisher {
     }
 
     /** Takes the number of a host or of a scout. */
-    void onReported(int number) {
-        List<Plan> plans = awaiting.remove(number);
-        for (int i = 0; plans != null && i < plans.size(); i++) {
-            Plan plan = plans.get(i);
-            if (plan.awaited == number) {
-                plan.awaited = 0;
-                touch(plan);
-            }
-        }
+    void onReported(int number, long newest) {
+        awaiting.release(number, newest, this::touch);
     }
 
-    /** Forgets the plans that no longer wait for a host which may never speak again. */
-    void tidy() {
-        awaiting.forEach((host, plans) -> plans.removeIf(plan -> {
-            plan.awaited = plan.isPlaced() ? plan.awaited : 0;
-            return plan.awaited != host;
-        }));
-        awaiting.values().removeIf(List::isEmpty);
+    void tidy(long before) {
+        awaiting.tidy(before);
     }
 
     /** After this, every live reader has all changes up to the newest snapshot that its hosts have in common. */
@@ -167,7 +155,7 @@ final class Publisher {
         List<Plan> plans = audience.touched().take();
         for (int from = 0; from < plans.size(); from += BATCH) {
             int to = Math.min(plans.size(), from + BATCH);
-            fetch(plans, from, to);
+            fetch(plans, from, to, levelAt != 0);
             for (int i = from; i < to; i++) {
                 Plan plan = plans.get(i);
                 plan.queuedToPublish = false;
@@ -203,11 +191,11 @@ final class Publisher {
     }
 
     /** Each pass follows one reference, so that the misses overlap. */
-    private void fetch(List<Plan> plans, int from, int to) {
+    private void fetch(List<Plan> plans, int from, int to, boolean isLevel) {
         long read = 0;
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
-            read += plans.get(i).hosts.length + (merge == null ? 0 : merge.size()) + backlogs.oldest(plans.get(i));
+            read += (isLevel ? 0 : plans.get(i).hosts.length) + (merge == null ? 0 : merge.size()) + backlogs.oldest(plans.get(i));
         }
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
@@ -224,21 +212,14 @@ final class Publisher {
             }
             long snapshot = snapshots.commonFrom(plan, from);
             if (snapshot == 0) {
-                await(plan);
-                return;
+                // Hosts can come to have a new snapshot in common only when the last of them goes on.
+awaiting.add(plan, snapshots.lastNumber(plan), from);
+return;
             }
             publishAt(plan, snapshot);
             published = snapshot;
-        }
-    }
-
-    /** Hosts can come to have a new snapshot in common only when the last of them goes on. */
-    private void await(Plan plan) {
-        int last = snapshots.lastNumber(plan);
-        if (plan.awaited != last) {
-            plan.awaited = last;
-            awaiting.computeIfAbsent(last, host -> new ArrayList<>()).add(plan);
-        }
+}
+plan.awaited = 0;
     }
 
     /** The oldest snapshot at which the plan may have something to publish. */
@@ -267,7 +248,10 @@ final class Publisher {
         NearestMerge merge = plan.merge;
         for (int at = backlogs.first(plan); at != Backlogs.NONE; at = backlogs.next(at)) {
             long writtenAt = backlogs.read(at, held);
-            int part = writtenAt <= snapshot ? table.find(held.part()) : NONE;
+if (writtenAt > snapshot) {
+break;
+}
+int part = table.find(held.part());
             if (part == NONE) {
                 continue;
             }

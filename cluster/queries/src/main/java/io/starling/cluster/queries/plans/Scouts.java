@@ -128,7 +128,7 @@ final class Scouts implements Audience {
             }
             scout.vouchBefore(Long.MAX_VALUE);
             if (scout.hasNews()) {
-                publisher.onReported(scout.number);
+                publisher.onReported(scout.number, scout.vouched.newest());
             }
         }
     }
