@@ -47,9 +47,10 @@ final class Feeder {
             for (Subscriber stream : gateway.silent ? List.<Subscriber>of() : gateway.subscribers) {
                 stream.pong = stream.ping;
                 var frame = WatchFrame.newBuilder().setSnapshot(snapshot).setProgress(stream.progress(snapshot));
-                frame.getProgressBuilder().setStale(allAreStale)
-.setSnapshot(snapshot + (gateway.subscribers.indexOf(stream) == 0 ? 0 : leadOfLaterStreams));
-if (hostsAreLate) {
+                frame.getProgressBuilder()
+                        .setStale(allAreStale)
+                        .setSnapshot(snapshot + (gateway.subscribers.indexOf(stream) == 0 ? 0 : leadOfLaterStreams));
+                if (hostsAreLate) {
                     frame.getProgressBuilder()
                             .addAllExcept(servedOn(stream).numbers.values())
                             .getStaleBecauseBuilder()

@@ -1,6 +1,7 @@
 package io.starling.client.internal.watches;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.grpc.Status;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StaleCause;
@@ -479,11 +480,15 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
         standing = new Standing(
                 new WatchMetrics(queryCount(), shares.busy(), shares.inListeners(), lags),
                 Math.min(shares.busy(), standing.metrics.busy()),
-                streams.stream().anyMatch(stream -> stream.isFresh(now)), newestSnapshot());
+                streams.stream().anyMatch(stream -> stream.isFresh(now)),
+                newestSnapshot());
     }
 
     private long newestSnapshot() {
-        return streams.stream().mapToLong(stream -> stream.coverage.newest()).max().orElse(0);
+        return streams.stream()
+                .mapToLong(stream -> stream.coverage.newest())
+                .max()
+                .orElse(0);
     }
 
     /** Moves would only add to the work of a cluster that is late. But this thread may be late too, whatever else is stale. */

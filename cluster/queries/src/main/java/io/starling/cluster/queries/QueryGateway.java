@@ -45,11 +45,11 @@ import java.util.function.LongConsumer;
  * theirs.
  */
 final class QueryGateway implements Actor {
-    /** Results wait half a round for those of their stream's other hosts, or this long, since each frame wakes two more threads. */
-    private static final long LINGER_NANOS = Long.getLong("q.linger", 6000) * 1000;
+    /** How long results wait for those of their stream's other hosts, to share their frames. */
+    private static final long LINGER_NANOS = MILLISECONDS.toNanos(3);
 
-    /** How long orders wait for the rest of their round's. */
-    private static final long ORDERS_NANOS = MILLISECONDS.toNanos(3);
+    /** Few hosts make few frames anyway, and a subscriber can read one's results while the others work. */
+    private static final long LINGER_NANOS_PER_HOST = 60_000;
 
     /** Streams get progress and hosts are judged this often, even if nothing arrives. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
@@ -209,7 +209,7 @@ final class QueryGateway implements Actor {
         }
         boolean unfinished = streams.turn();
         unfinished |= plans.placeSome();
-        if (ordersDue && (!unfinished || env.nanos() - reviewedNanos >= ORDERS_NANOS)) {
+        if (ordersDue && (!unfinished || env.nanos() - reviewedNanos >= LINGER_NANOS)) {
             ordersDue = false;
             pacing = plans.pace();
             hosts.sendOrders(plans);
@@ -295,7 +295,7 @@ final class QueryGateway implements Actor {
     /** While the cuts and the hosts keep time, neither timer ever wakes the thread. */
     private void setTimers() {
         if (news) {
-            linger.setBy(env.nanos() + Math.min(LINGER_NANOS, timeline.roundNanos() / 2));
+            linger.setBy(env.nanos() + Math.min(LINGER_NANOS, LINGER_NANOS_PER_HOST * hosts.count()));
         }
         boolean idle = streams.isEmpty() && oneShots.isEmpty() && batches.isEmpty() && !hosts.haveSessions();
         tick.setAt(idle ? reportedNanos + IDLE_NANOS : sentNanos + Math.min(0, reviewedNanos - sentNanos) + TICK_NANOS);

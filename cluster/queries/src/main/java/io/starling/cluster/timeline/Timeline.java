@@ -146,11 +146,6 @@ public final class Timeline implements Follows.Cuts {
         return Math.min(2 * LEAST_GRACE_NANOS, Math.max(LEAST_GRACE_NANOS, 5 * roundNanos / 2));
     }
 
-    /** How far apart the cuts have lately been. */
-    public long roundNanos() {
-        return roundNanos;
-    }
-
     @Override
     public long lagNanos(long snapshot, long nowNanos) {
         int later = cutsThrough(snapshot);
@@ -263,10 +258,12 @@ public final class Timeline implements Follows.Cuts {
     }
 
     /** Snapshots before this one are too old to be fresh, unless it is no later than the oldest that the caller cares for. */
-public long freshFrom(int space, Leave leave, long oldest, long nowNanos) {
+    public long freshFrom(int space, Leave leave, long oldest, long nowNanos) {
         int cuts = cutsThrough(leave.through());
         int cut = cuts;
-        while (cut > 0 && (cut == cuts || snapshots.getLong(cut) > oldest) && isFresh(space, cut - 1, snapshots.getLong(cut - 1), leave, nowNanos)) {
+        while (cut > 0
+                && (cut == cuts || snapshots.getLong(cut) > oldest)
+                && isFresh(space, cut - 1, snapshots.getLong(cut - 1), leave, nowNanos)) {
             cut--;
         }
         return cut == cuts ? Long.MAX_VALUE : snapshots.getLong(cut);

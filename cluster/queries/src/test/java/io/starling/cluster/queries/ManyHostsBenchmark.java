@@ -66,7 +66,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private final Set<String> loading = new HashSet<>();
     private final int roundMillis;
     private final int k;
-private final int lateMillis;
+    private final int lateMillis;
     private final FeedPublisher publisher;
     private final Env leader;
     private final List<QueryPort.Stream> streams;
@@ -76,8 +76,8 @@ private final int lateMillis;
     private long sentBytes;
 
     private ManyHostsBenchmark(int across, int roundMillis, int k, int lateMillis) {
-this.k = k;
-this.lateMillis = lateMillis;
+        this.k = k;
+        this.lateMillis = lateMillis;
         this.roundMillis = roundMillis;
         SimNode ledger = world.node("ledger").boot();
         publisher = Relayed.spawn(ledger, Address.LEDGER, env -> new FeedActor(new FeedPublisher(env)))
@@ -127,7 +127,8 @@ this.lateMillis = lateMillis;
         new ManyHostsBenchmark(
                         Integer.parseInt(args[0]),
                         Integer.parseInt(args[1]),
-                        args.length > 2 ? Integer.parseInt(args[2]) : 5, args.length > 3 ? Integer.parseInt(args[3]) : 0)
+                        args.length > 2 ? Integer.parseInt(args[2]) : 5,
+                        args.length > 3 ? Integer.parseInt(args[3]) : 0)
                 .run();
     }
 
@@ -213,7 +214,10 @@ this.lateMillis = lateMillis;
                             @Override
                             public void send(Address to, Envelope message, Traffic traffic) {
                                 Envelope copy = Envelopes.parse(message.toByteString());
-                                long delayNanos = to.equals(GATEWAY) ? millis(roundMillis) * number / (2 * RELAYS) + millis(number % 4 == 0 ? lateMillis : 0) : 0;
+                                long delayNanos = to.equals(GATEWAY)
+                                        ? millis(roundMillis) * number / (2 * RELAYS)
+                                                + millis(number % 4 == 0 ? lateMillis : 0)
+                                        : 0;
                                 env.schedule(delayNanos, () -> env.send(to, copy, traffic));
                             }
                         }));

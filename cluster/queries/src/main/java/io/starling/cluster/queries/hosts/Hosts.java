@@ -217,6 +217,10 @@ public final class Hosts {
         return failover.isClusterLate();
     }
 
+    public int count() {
+        return links.size();
+    }
+
     public boolean haveParts() {
         return any(HostLink::hasParts);
     }

@@ -77,11 +77,11 @@ public final class Batches {
 
     /** Replies to those whose outcome is known. */
     public void reply() {
-lookedForRoom = false;
-if (pending.isEmpty()) {
-return;
-}
-for (Batch batch : List.copyOf(pending)) {
+        lookedForRoom = false;
+        if (pending.isEmpty()) {
+            return;
+        }
+        for (Batch batch : List.copyOf(pending)) {
             plans.publish(batch);
             var verdicts = new Verdicts(
                     timeline, batch.queries.get(0).request.search().space, batch.reply.isShownIds(), env.nanos());

@@ -94,10 +94,10 @@ public final class OneShots implements Audience {
     }
 
     public void onCut() {
-if (pending.isEmpty() && awaitingBarrier.isEmpty()) {
-return;
-}
-pending.stream().limit(MOST_HURRIED).forEach(plans::hurry);
+        if (pending.isEmpty() && awaitingBarrier.isEmpty()) {
+            return;
+        }
+        pending.stream().limit(MOST_HURRIED).forEach(plans::hurry);
         while (!awaitingBarrier.isEmpty() && barrier.hasPassed(awaitingBarrier.getFirst().arrivedNanos)) {
             OneShot shot = awaitingBarrier.removeFirst();
             shot.floor = barrier.floor();

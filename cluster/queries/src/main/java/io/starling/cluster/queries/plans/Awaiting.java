@@ -47,13 +47,15 @@ final class Awaiting {
      * @param before those that wait for a later snapshot are left alone, since most of them will soon go on
      */
     void tidy(long before) {
-        byHost.forEach((host, lists) -> lists.headMap(before).long2ObjectEntrySet().removeIf(list -> {
-            list.getValue().removeIf(plan -> {
-                plan.awaited = plan.isPlaced() ? plan.awaited : 0;
-                return !waits(plan, host, list.getLongKey());
-            });
-            return list.getValue().isEmpty();
-        }));
+        byHost.forEach((host, lists) -> lists.headMap(before)
+                .long2ObjectEntrySet()
+                .removeIf(list -> {
+                    list.getValue().removeIf(plan -> {
+                        plan.awaited = plan.isPlaced() ? plan.awaited : 0;
+                        return !waits(plan, host, list.getLongKey());
+                    });
+                    return list.getValue().isEmpty();
+                }));
         byHost.values().removeIf(Long2ObjectSortedMap::isEmpty);
     }
 

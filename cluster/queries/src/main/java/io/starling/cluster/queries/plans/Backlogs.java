@@ -42,7 +42,7 @@ final class Backlogs {
     private static final int BYTES = 2;
     private static final int OLDEST = 3;
     private static final int NEWEST = 4;
-private static final int COLUMNS = 5;
+    private static final int COLUMNS = 5;
 
     private final PartialEntries.Reader cursor = new PartialEntries.Reader();
     private final IntArrayList freeRows = new IntArrayList();
@@ -125,23 +125,23 @@ private static final int COLUMNS = 5;
             return;
         }
         if (rows[row + NEWEST] > snapshot) {
-int at = (int) rows[row + FIRST];
-for (; snapshotAt(at) <= snapshot; at = next(at)) {
-count(row, -lengthAt(log, at));
-}
-rows[row + FIRST] = at;
-rows[row + OLDEST] = snapshotAt(at);
-return;
-}
-unlinkAll(row);
-freeRows.add(row);
-plan.backlog = NONE;
-if (liveBytes == 0) {
-// The next round's then lie one after another.
-end = 0;
-rowsEnd = 0;
-freeRows.clear();
-}
+            int at = (int) rows[row + FIRST];
+            for (; snapshotAt(at) <= snapshot; at = next(at)) {
+                count(row, -lengthAt(log, at));
+            }
+            rows[row + FIRST] = at;
+            rows[row + OLDEST] = snapshotAt(at);
+            return;
+        }
+        unlinkAll(row);
+        freeRows.add(row);
+        plan.backlog = NONE;
+        if (liveBytes == 0) {
+            // The next round's then lie one after another.
+            end = 0;
+            rowsEnd = 0;
+            freeRows.clear();
+        }
     }
 
     void clear(Plan plan) {
@@ -164,45 +164,45 @@ freeRows.clear();
 
     private int newRow() {
         int row = freeRows.isEmpty() ? rowsEnd : freeRows.popInt();
-if (row == rows.length) {
-rows = Arrays.copyOf(rows, 2 * row + COLUMNS);
-}
-rowsEnd = Math.max(rowsEnd, row + COLUMNS);
-// Known already, so that nothing waits for the row to come into the cache.
-rows[row + FIRST] = NONE;
-rows[row + BYTES] = 0;
-return row;
+        if (row == rows.length) {
+            rows = Arrays.copyOf(rows, 2 * row + COLUMNS);
+        }
+        rowsEnd = Math.max(rowsEnd, row + COLUMNS);
+        // Known already, so that nothing waits for the row to come into the cache.
+        rows[row + FIRST] = NONE;
+        rows[row + BYTES] = 0;
+        return row;
     }
 
     private void link(int row, int position, int length) {
         long snapshot = snapshotAt(position);
-int before = NONE;
-int after = (int) rows[row + FIRST];
-if (after != NONE && snapshot >= rows[row + NEWEST]) {
-before = (int) rows[row + LAST];
-after = NONE;
-}
-for (; after != NONE && snapshotAt(after) <= snapshot; after = next(after)) {
-before = after;
-}
-INTS.set(log, position, after);
-if (before == NONE) {
-rows[row + FIRST] = position;
-rows[row + OLDEST] = snapshot;
-} else {
-INTS.set(log, before, position);
-}
-if (after == NONE) {
-rows[row + LAST] = position;
-rows[row + NEWEST] = snapshot;
-}
-count(row, length);
-}
+        int before = NONE;
+        int after = (int) rows[row + FIRST];
+        if (after != NONE && snapshot >= rows[row + NEWEST]) {
+            before = (int) rows[row + LAST];
+            after = NONE;
+        }
+        for (; after != NONE && snapshotAt(after) <= snapshot; after = next(after)) {
+            before = after;
+        }
+        INTS.set(log, position, after);
+        if (before == NONE) {
+            rows[row + FIRST] = position;
+            rows[row + OLDEST] = snapshot;
+        } else {
+            INTS.set(log, before, position);
+        }
+        if (after == NONE) {
+            rows[row + LAST] = position;
+            rows[row + NEWEST] = snapshot;
+        }
+        count(row, length);
+    }
 
-private void count(int row, int bytes) {
-rows[row + BYTES] += bytes;
-liveBytes += bytes;
-}
+    private void count(int row, int bytes) {
+        rows[row + BYTES] += bytes;
+        liveBytes += bytes;
+    }
 
     /** Empties the row, and returns where its list began. */
     private int unlinkAll(int row) {

@@ -47,14 +47,13 @@ final class NearestMerge {
     private long[] rows = new long[0];
 
     private byte[] encoded = new byte[0];
-    
 
     /** Where the next member goes in {@link #encoded}, and how much of what lies before is in use. */
     private int end;
 
     private int usedBytes;
     private int size;
-private int departed;
+    private int departed;
 
     /** Members at this distance or beyond may be missing. */
     private double horizonMeters = Double.POSITIVE_INFINITY;
@@ -84,8 +83,8 @@ private int departed;
     /** The reader is about to get a reset. */
     void forgetSent() {
         while (departed > 0) {
-drop(size);
-}
+            drop(size);
+        }
         for (int rank = 0; rank < size; rank++) {
             rows[rank * COLUMNS + STORED] &= ~SENT;
         }
@@ -94,7 +93,9 @@ drop(size);
     /** Reads a word of each line that a change will need, and returns their sum. */
     long fetch() {
         long sum = encoded.length;
-        for (int word = 0; word < Math.min(FETCHED_WORDS, Math.min(rows.length, (size + 1) * COLUMNS)); word += Long.BYTES) {
+        for (int word = 0;
+                word < Math.min(FETCHED_WORDS, Math.min(rows.length, (size + 1) * COLUMNS));
+                word += Long.BYTES) {
             sum += rows[word];
         }
         return sum;
@@ -131,25 +132,25 @@ drop(size);
     /** Writes what turns the reader's members into the first k. The parts stand at one snapshot. */
     void diff(int k, ChangeBuffer change, PackedMember scratch) {
         for (int row = 0; row < Math.min(k, size) * COLUMNS && departed > 0; row += COLUMNS) {
-if ((rows[row + STORED] & SENT) == 0) {
-takeBack(row, change);
-}
-}
+            if ((rows[row + STORED] & SENT) == 0) {
+                takeBack(row, change);
+            }
+        }
         for (int rank = 0; rank < size; rank++) {
             int row = rank * COLUMNS;
             long stored = rows[row + STORED];
             if (rank >= k && (stored & SENT) != 0) {
-change.left((int) rows[row + NAME]);
-rows[row + STORED] = stored & ~SENT;
-} else if (rank < k && (stored & (SENT | CHANGED)) != SENT) {
+                change.left((int) rows[row + NAME]);
+                rows[row + STORED] = stored & ~SENT;
+            } else if (rank < k && (stored & (SENT | CHANGED)) != SENT) {
                 write(row, (stored & SENT) != 0, change, scratch);
                 rows[row + STORED] = (stored & ~(CHANGED | RESTATED)) | SENT;
             }
         }
         while (departed > 0) {
-change.left((int) rows[size * COLUMNS + NAME]);
-drop(size);
-}
+            change.left((int) rows[size * COLUMNS + NAME]);
+            drop(size);
+        }
         if (encoded.length / 4 > usedBytes + LEAST_SPARE_BYTES) {
             compact(0);
         }
@@ -210,12 +211,12 @@ drop(size);
 
     private void enter(long name, PackedMember member) {
         if ((size + departed) * COLUMNS == rows.length) {
-rows = Arrays.copyOf(rows, Math.max(USUAL_SLOTS * COLUMNS, 2 * rows.length));
-}
+            rows = Arrays.copyOf(rows, Math.max(USUAL_SLOTS * COLUMNS, 2 * rows.length));
+        }
         int length = PackedMember.KEPT_REPORT_BYTES + member.idBytes + member.stateBytes;
         long offset = allocate(length);
         copyRow(size, size + departed);
-int row = size++ * COLUMNS;
+        int row = size++ * COLUMNS;
         rows[row + NAME] = name;
         rows[row + STORED] = offset << OFFSET_SHIFT | (long) length << BYTES_SHIFT | (long) member.idBytes << ID_SHIFT;
         System.arraycopy(member.bytes(), member.idAt, encoded, idAt(row), idBytes(row));
@@ -224,23 +225,23 @@ int row = size++ * COLUMNS;
 
     private void leave(int rank) {
         moveRow(rank, --size);
-departed++;
-if ((rows[size * COLUMNS + STORED] & SENT) == 0) {
-drop(size);
-}
-}
+        departed++;
+        if ((rows[size * COLUMNS + STORED] & SENT) == 0) {
+            drop(size);
+        }
+    }
 
-/** Takes one of the departed. */
-private void drop(int rank) {
-usedBytes -= room(length(rank * COLUMNS));
-copyRow(size + --departed, rank);
-}
+    /** Takes one of the departed. */
+    private void drop(int rank) {
+        usedBytes -= room(length(rank * COLUMNS));
+        copyRow(size + --departed, rank);
+    }
 
-private void copyRow(int from, int to) {
-for (int column = 0; column < COLUMNS; column++) {
-rows[to * COLUMNS + column] = rows[from * COLUMNS + column];
-}
-}
+    private void copyRow(int from, int to) {
+        for (int column = 0; column < COLUMNS; column++) {
+            rows[to * COLUMNS + column] = rows[from * COLUMNS + column];
+        }
+    }
 
     /** Stores all but the id, and moves the member to its new rank. */
     private void store(int rank, PackedMember member) {
@@ -289,18 +290,22 @@ rows[to * COLUMNS + column] = rows[from * COLUMNS + column];
         rows[to * COLUMNS + STORED] = stored;
     }
 
-    
-
     private boolean precedes(int row, int other) {
         if (rows[row + METERS] != rows[other + METERS]) {
             return rows[row + METERS] < rows[other + METERS];
         }
         return compareIds(row, other) < 0;
-}
+    }
 
-private int compareIds(int row, int other) {
-return Arrays.compareUnsigned(encoded, idAt(row) + 1, idAt(row) + idBytes(row), encoded, idAt(other) + 1, idAt(other) + idBytes(other));
-}
+    private int compareIds(int row, int other) {
+        return Arrays.compareUnsigned(
+                encoded,
+                idAt(row) + 1,
+                idAt(row) + idBytes(row),
+                encoded,
+                idAt(other) + 1,
+                idAt(other) + idBytes(other));
+    }
 
     private static long nameOf(int part, ChangeReader member) {
         return (long) part << Integer.SIZE | Integer.toUnsignedLong(member.key());
@@ -354,7 +359,8 @@ return Arrays.compareUnsigned(encoded, idAt(row) + 1, idAt(row) + idBytes(row), 
         int neededBytes = Math.addExact(usedBytes, moreBytes);
         byte[] moved = new byte[Math.addExact(neededBytes, Math.max(LEAST_SPARE_BYTES, neededBytes / 2))];
         end = 0;
-        for (int row = 0; row < (size + departed) * COLUMNS; row += COLUMNS) { System.arraycopy(encoded, offset(row), moved, end, length(row));
+        for (int row = 0; row < (size + departed) * COLUMNS; row += COLUMNS) {
+            System.arraycopy(encoded, offset(row), moved, end, length(row));
             setOffset(row, end);
             end += room(length(row));
         }

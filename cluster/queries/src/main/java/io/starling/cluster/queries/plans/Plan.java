@@ -77,9 +77,9 @@ public abstract class Plan {
     int backlog = Backlogs.NONE;
 
     /** The number of the host or scout that must come to a snapshot before it can publish, or 0. */
-int awaited;
+    int awaited;
 
-long awaitedAt;
+    long awaitedAt;
 
     /** A snapshot at which its reader's result was exact, or 0 if it needs a reset. While it is live, so are later ones. */
     long exactAt;

@@ -32,9 +32,9 @@ public final class Plans implements Hosts.Listener {
     private static final double LEAST_LOAD_TO_SHED = 0.3;
 
     /** A plan that has ended may be kept for so long, by a late host's list of those that wait. */
-private static final long UNTIDY_MICROS = 1_000_000;
+    private static final long UNTIDY_MICROS = 1_000_000;
 
-/** An entry that may end its part, or one more in a backlog that is too long. It waits for its snapshot's report. */
+    /** An entry that may end its part, or one more in a backlog that is too long. It waits for its snapshot's report. */
     private record Notice(long part, PartialEntries.Kind kind, double load) {}
 
     /** Any thread may use it. */

@@ -8,10 +8,7 @@ import io.starling.cluster.changes.NetChange;
 import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.model.Invariant;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +79,7 @@ final class Publisher {
         }
         backlogs.add(plan, snapshot, entry);
         boolean waitsAnyway = plan.isLive() && plan.awaited != 0 && plan.awaitedAt <= snapshot;
-if (!waitsAnyway && (plan.unbegunParts == 0 || !plan.search.isNearest())) {
+        if (!waitsAnyway && (plan.unbegunParts == 0 || !plan.search.isNearest())) {
             touch(plan);
         }
         if (plan.merge != null && plan.isPlaced() && backlogs.isTooLong(plan, snapshot)) {
@@ -195,7 +192,9 @@ if (!waitsAnyway && (plan.unbegunParts == 0 || !plan.search.isNearest())) {
         long read = 0;
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
-            read += (isLevel ? 0 : plans.get(i).hosts.length) + (merge == null ? 0 : merge.size()) + backlogs.oldest(plans.get(i));
+            read += (isLevel ? 0 : plans.get(i).hosts.length)
+                    + (merge == null ? 0 : merge.size())
+                    + backlogs.oldest(plans.get(i));
         }
         for (int i = from; i < to; i++) {
             NearestMerge merge = plans.get(i).merge;
@@ -213,13 +212,13 @@ if (!waitsAnyway && (plan.unbegunParts == 0 || !plan.search.isNearest())) {
             long snapshot = snapshots.commonFrom(plan, from);
             if (snapshot == 0) {
                 // Hosts can come to have a new snapshot in common only when the last of them goes on.
-awaiting.add(plan, snapshots.lastNumber(plan), from);
-return;
+                awaiting.add(plan, snapshots.lastNumber(plan), from);
+                return;
             }
             publishAt(plan, snapshot);
             published = snapshot;
-}
-plan.awaited = 0;
+        }
+        plan.awaited = 0;
     }
 
     /** The oldest snapshot at which the plan may have something to publish. */
@@ -248,10 +247,10 @@ plan.awaited = 0;
         NearestMerge merge = plan.merge;
         for (int at = backlogs.first(plan); at != Backlogs.NONE; at = backlogs.next(at)) {
             long writtenAt = backlogs.read(at, held);
-if (writtenAt > snapshot) {
-break;
-}
-int part = table.find(held.part());
+            if (writtenAt > snapshot) {
+                break;
+            }
+            int part = table.find(held.part());
             if (part == NONE) {
                 continue;
             }

@@ -51,7 +51,8 @@ final class Eager implements Progression {
         boolean allStale = staleness.areAllStale(lead, nowNanos);
         BitSet stale = allStale
                 ? toldStale
-                : coverage.behind(timeline.freshFrom(outlet.space, staleness.leave(nowNanos), coverage.oldest(), nowNanos));
+                : coverage.behind(
+                        timeline.freshFrom(outlet.space, staleness.leave(nowNanos), coverage.oldest(), nowNanos));
         BitSet newlyStale = (BitSet) stale.clone();
         newlyStale.andNot(toldStale);
         toldStale.and(stale); // Storing the new set in this old object would make work for the collector.

@@ -1,13 +1,9 @@
 package io.starling.cluster.queries.streams;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Progress;
-import io.starling.cluster.changes.NetChange;
-import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.memory.Share;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +30,7 @@ final class LateResults implements HeldResults.Sink {
     }
 
     private final class Lap {
-final OwedResults results = new OwedResults(shared.folder, wantsMoves);
+        final OwedResults results = new OwedResults(shared.folder, wantsMoves);
 
         ByteString receipts = ByteString.EMPTY;
         List<Progress.Builder> progress = List.of();
@@ -52,7 +48,7 @@ final OwedResults results = new OwedResults(shared.folder, wantsMoves);
         this.shared = shared;
         this.receipts = receipts;
         this.wantsMoves = wantsMoves;
-gathering = new Lap();
+        gathering = new Lap();
     }
 
     boolean isEmpty() {
@@ -70,8 +66,8 @@ gathering = new Lap();
     @Override
     public void add(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
         long bytesBefore = gathering.results.bytes();
-gathering.results.add(snapshot, number, change, offset, length, more);
-count(gathering.results.bytes() - bytesBefore);
+        gathering.results.add(snapshot, number, change, offset, length, more);
+        count(gathering.results.bytes() - bytesBefore);
     }
 
     /** What is sealed stays, since it comes before the receipt that gives the number to another query. */
@@ -83,7 +79,7 @@ count(gathering.results.bytes() - bytesBefore);
         gathering.receipts = ByteString.copyFrom(receipts.array(), 0, receipts.size());
         gathering.progress = new ArrayList<>(progress);
         receipts.clear(0);
-gathering.results.seal();
+        gathering.results.seal();
         sealed.add(gathering);
         gathering = new Lap();
     }
@@ -100,12 +96,12 @@ gathering.results.seal();
         Lap lap = sealed.getFirst();
         while (!lap.results.isEmpty() && to.bytes() < mostBytes) {
             lap.results.takeOne(to);
-}
-if (!lap.results.isEmpty()) {
-return List.of();
-}
-count(-lap.results.bytes());
-return sealed.removeFirst().progress;
+        }
+        if (!lap.results.isEmpty()) {
+            return List.of();
+        }
+        count(-lap.results.bytes());
+        return sealed.removeFirst().progress;
     }
 
     /** Gives its memory back. It is not used again. */

@@ -172,9 +172,9 @@ final class Outlet {
             }
             sendSome(owed, nowNanos);
             if (owed.isEmpty()) {
-owed.close();
-late = null;
-}
+                owed.close();
+                late = null;
+            }
         }
         withheld.clear();
     }

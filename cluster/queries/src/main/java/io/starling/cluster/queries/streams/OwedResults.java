@@ -1,11 +1,11 @@
 package io.starling.cluster.queries.streams;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
 import io.starling.cluster.changes.NetChange;
 import io.starling.cluster.changes.OwedChange;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -36,9 +36,9 @@ final class OwedResults {
     private static final long NONE = -1;
 
     private static final int FETCHED_ROWS = 64;
-private static final int FETCHED_RECORDS = 32;
-private static final int LINE_BYTES = 64;
-private static final int LEAST_PAGE_BYTES = 512;
+    private static final int FETCHED_RECORDS = 32;
+    private static final int LINE_BYTES = 64;
+    private static final int LEAST_PAGE_BYTES = 512;
     private static final int USUAL_PAGE_BYTES = 128 << 10;
 
     /** A few seconds of an ordinary query's changes, of which few would cancel out. */
@@ -47,7 +47,8 @@ private static final int LEAST_PAGE_BYTES = 512;
     /** With its share of the map, and of the spare room in both. */
     private static final int ROW_BYTES = 100;
 
-    // The columns of a query's row. FOLDED is the length of its last reset or fold, and NAME its number and these flags.
+    // The columns of a query's row. FOLDED is the length of its last reset or fold, and NAME its number and these
+    // flags.
     private static final int FIRST = 0;
     private static final int LAST = 1;
     private static final int SNAPSHOT = 2;
@@ -63,10 +64,10 @@ private static final int LEAST_PAGE_BYTES = 512;
         private final OwedChange withMoves = new OwedChange(true, NetChange.Leavers.NAMELESS);
         private final OwedChange withoutMoves = new OwedChange(false, NetChange.Leavers.NAMELESS);
         private final LongArrayList positions = new LongArrayList();
-private final long[] fetching = new long[FETCHED_ROWS];
+        private final long[] fetching = new long[FETCHED_ROWS];
 
-/** Keeps the compiler from dropping the reads that only fill the cache. */
-long fetched;
+        /** Keeps the compiler from dropping the reads that only fill the cache. */
+        long fetched;
     }
 
     private static final class Page {
@@ -83,7 +84,7 @@ long fetched;
     private final Int2IntOpenHashMap rowByNumber = new Int2IntOpenHashMap();
     private final List<Page> pages = new ArrayList<>();
     private final IntArrayList freeRows = new IntArrayList(0);
-private long[] rows = {};
+    private long[] rows = {};
     private int rowsEnd;
     private int firstPage;
 
@@ -149,9 +150,9 @@ private long[] rows = {};
     /** Hands over the result with the oldest snapshot. It is sealed, and not empty. */
     void takeOne(HeldResults to) {
         if (taken % FETCHED_ROWS == 0) {
-fetch(taken, Math.min(order.length, taken + FETCHED_ROWS));
-}
-int row = order[taken++];
+            fetch(taken, Math.min(order.length, taken + FETCHED_ROWS));
+        }
+        int row = order[taken++];
         ChangeBuffer change = fold(row);
         long name = rows[row + NAME];
         to.add(rows[row + SNAPSHOT], (int) name, change.array(), 0, change.size(), (name & MORE) != 0);
@@ -250,8 +251,8 @@ int row = order[taken++];
         while (!positions.isEmpty()) {
             byte[] bytes = pageOf(positions.topLong());
             int at = (int) positions.popLong();
-            owed.append(
-                    bytes, at + HEADER_BYTES, (int) INTS.get(bytes, at + LENGTH_AT), (long) LONGS.get(bytes, at + SNAPSHOT_AT));
+            owed.append(bytes, at + HEADER_BYTES, (int) INTS.get(bytes, at + LENGTH_AT), (long)
+                    LONGS.get(bytes, at + SNAPSHOT_AT));
         }
         ChangeBuffer change = owed.fold(rows[row + SNAPSHOT], scratch.folder);
         owed.clear();
