@@ -146,9 +146,10 @@ public final class Listings {
 
     /**
      * Notes the listings in a leaf that is about to divide or to be joined. A nearest query's cover holds for all the
-     * leaves of a grid, so it can be handed on as it is. Other queries are listed afresh.
+     * leaves of a grid, so it can be handed on as it is. Other queries are listed afresh, and so is one
+     * whose cover cannot tell which of them matter.
      */
-    void noteListingsOf(int leaf) {
+    void noteListingsOf(Grid grid, int leaf) {
         long[] words = cells.covers.words();
         for (int at = cells.covers.start(leaf); at < cells.covers.end(leaf); at += Cover.WORDS) {
             int ticket = Cover.ticket(words[at + 1]);
@@ -156,7 +157,7 @@ public final class Listings {
             if (cancelled.has(ticket) || (!incomplete.isEmpty() && incomplete.contains(ticket)) || !noted.add(ticket)) {
                 continue;
             }
-            if (at < cells.covers.areasEnd(leaf)) {
+            if (at < cells.covers.areasEnd(leaf) || grid.marginE7(words[at + 1]) == Double.POSITIVE_INFINITY) {
                 relisted.add(ticket);
             } else {
                 handedOn.add(words[at]);

@@ -70,7 +70,7 @@ public final class Reshaper {
             int count = 0;
             for (int child = first; child < first + 4; child++) {
                 count = cells.copyMarked(child, objects, count);
-                listings.noteListingsOf(child);
+                listings.noteListingsOf(position.grid(), child);
             }
             cells.join(cell);
             cells.setSlots(cell, objects, 0, count);
@@ -99,7 +99,7 @@ public final class Reshaper {
             cells.setSlots(leaf, slots, 0, count);
             return;
         }
-        listings.noteListingsOf(leaf);
+        listings.noteListingsOf(grid, leaf);
         findPaths(grid, 0, count);
         place(leaf, 0, count, grid.frame.bits() - position.bits(), grid.frame.bits());
         listings.relistAt(position);
