@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Box;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,32 @@ class GrowingQueriesTest {
         assertThat(region.index.largest(1).get(0).bytes())
                 .as("they share one query again")
                 .isLessThan(3 * shareBytes);
+    }
+
+    @Test
+    void queriesThatLookAheadNearAPoleStayInTheirOwnCellsAsThoseDivide() {
+        var room = new SmallRoom(64 << 20);
+        var region = new CheckedRegion(Box.GLOBE, room);
+        putPolarCouriers(region, 0, 45);
+        for (int rider = 0; rider < 100; rider++) {
+            Query.Builder query = nearest(1, 0).setAheadSeconds(5);
+            query.getNearestBuilder().setLon(random.nextDouble()).setLat(85 + random.nextDouble() / 10);
+            region.watch(query.build(), ANYWHERE, true);
+        }
+        region.settle(1);
+
+        putPolarCouriers(region, 45, COURIERS);
+        region.settle(2);
+
+        assertThat(room.mostUsedBytes).isLessThan(300_000);
+    }
+
+    private void putPolarCouriers(CheckedRegion region, int from, int to) {
+        for (int key = from; key < to; key++) {
+            int lon = random.nextInt(10_000_000);
+            int lat = 850_000_000 + random.nextInt(1_000_000);
+            region.put(new Report(key, "c" + key, lon, lat, 5_000_000, 0, 1, 1, 9, List.of("z0"), List.of()), true);
+        }
     }
 
     private void putCouriers(CheckedRegion region, int from, int to, long seq) {

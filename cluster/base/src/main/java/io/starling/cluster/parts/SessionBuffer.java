@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 
 /**
  * Bytes that are written once, and that a session then sends and keeps where they lie. While the other end confirms
- * its messages in time, the same two arrays serve in turn.
+ * its messages in time, the same two arrays serve in turn, and they grow only while it does not.
  */
 public final class SessionBuffer {
     private static final int GROWN_BYTES = 1 << 20;
@@ -53,9 +53,11 @@ public final class SessionBuffer {
     /** Returns where in {@link #array} the caller must write this many bytes. */
     int extend(int length) {
         if (length > bytes.length - end) {
-            int wanted = Math.max(2 * size() + length + length / 8, Math.min(GROWN_BYTES, 2 * bytes.length));
-            byte[] next = formerThrough != 0 || former.length < wanted ? new byte[wanted] : former;
-            former = bytes.length == GROWN_BYTES ? bytes : new byte[0];
+            int needed = 2 * size() + length + length / 8;
+            boolean free = formerThrough == 0 && former.length >= Math.max(needed, bytes.length);
+            int wanted = formerThrough == 0 ? bytes.length : Math.min(GROWN_BYTES, 2 * bytes.length);
+            byte[] next = free ? former : new byte[Math.max(needed, Math.min(GROWN_BYTES, wanted))];
+            former = bytes.length <= GROWN_BYTES ? bytes : new byte[0];
             formerThrough = Long.MAX_VALUE;
             moveTo(next);
         }

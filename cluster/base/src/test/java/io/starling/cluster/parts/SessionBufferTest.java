@@ -18,11 +18,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionBufferTest {
-    private static final int MESSAGE_BYTES = 100_000;
-
     @ParameterizedTest
-    @CsvSource({"0, 1", "2, 2", "7, 20", "30, 20"})
-    void arraysServeAgainOnlyOnceTheirMessagesAreHeard(int unheard, int mostArrays) {
+    @CsvSource({
+        "100000, 0, 1, 2000000",
+        "100000, 2, 2, 2000000",
+        "100000, 7, 20, 2000000",
+        "100000, 30, 20, 2000000",
+        "3000, 2, 2, 50000"
+    })
+    void arraysServeAgainOnlyOnceTheirMessagesAreHeard(int bytes, int unheard, int mostArrays, int mostBytes) {
         SimNode node = new World(1).node("host").boot();
         node.spawn(Address.FIRST_HOST, env -> (from, message) -> {});
         var session = new Session(node.env(Address.FIRST_HOST), new Address("gateway", Address.QUERIES), 1, 1);
@@ -30,10 +34,10 @@ class SessionBufferTest {
         List<ByteString> sent = new ArrayList<>();
         Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
         for (int number = 1; number <= 120; number++) {
-            sent.add(take(buffer, number));
+            sent.add(take(buffer, bytes, number));
             session.send(
                     RegionMessage.newBuilder().setOrders(Orders.newBuilder().setInstalls(sent.get(number - 1))));
-            take(buffer, 0); // As a frame that is set aside.
+            take(buffer, bytes, 0); // As a frame that is set aside.
             int heard = Math.max(0, number - unheard);
             for (int index = heard; index < number; index++) {
                 assertThat(sent.get(index).byteAt(0)).isEqualTo((byte) (index + 1));
@@ -46,11 +50,12 @@ class SessionBufferTest {
             }
         }
         assertThat(arrays.size()).isLessThanOrEqualTo(mostArrays);
+        assertThat(buffer.array().length).isLessThan(mostBytes);
     }
 
-    private static ByteString take(SessionBuffer buffer, int content) {
-        int at = buffer.extend(MESSAGE_BYTES);
-        Arrays.fill(buffer.array(), at, at + MESSAGE_BYTES, (byte) content);
+    private static ByteString take(SessionBuffer buffer, int bytes, int content) {
+        int at = buffer.extend(bytes);
+        Arrays.fill(buffer.array(), at, at + bytes, (byte) content);
         return buffer.take();
     }
 }
