@@ -46,6 +46,8 @@ public abstract class Loop {
     private long tickedNanos;
     private long awakeSinceNanos;
     private long awakeNanos;
+    private long dueNanos = Long.MAX_VALUE;
+    private long lateNanos;
 
     protected Loop(Settings settings) {
         this.token = settings.token;
@@ -108,6 +110,8 @@ public abstract class Loop {
             if (now - tickedNanos > periodNanos + STALL_NANOS) {
                 awakeSinceNanos = now;
             }
+            dueNanos = now + periodNanos;
+            lateNanos = tickedNanos == 0 ? 0 : now - tickedNanos - periodNanos;
             awakeNanos += Math.min(now - tickedNanos, 2 * periodNanos);
             tickedNanos = now;
             guarded(tick);
@@ -118,6 +122,11 @@ public abstract class Loop {
     /** The time since an event, leaving out what passed before this process last stood still. */
     public final long awakeNanosSince(long thenNanos) {
         return tickedNanos - Math.max(thenNanos, awakeSinceNanos);
+    }
+
+    /** About how long a reply may have waited for this loop. */
+    public final long lateNanos() {
+        return Math.max(0, Math.max(lateNanos, now() - dueNanos));
     }
 
     /** A clock that moves only at ticks, and slowly while they are late. So the sockets are read many times per 100 ms. */

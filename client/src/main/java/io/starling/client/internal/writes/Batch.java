@@ -83,7 +83,7 @@ public final class Batch {
         laterMayFit |= submission.goesAlone(index);
     }
 
-    private void add(Submission submission, int from, int to, long countsFromNanos) {
+    void add(Submission submission, int from, int to, long countsFromNanos) {
         triedNanos = Math.min(triedNanos, Math.max(submission.submittedNanos, countsFromNanos));
         Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
         if (last == null || last.submission != submission || last.to != from) {

@@ -30,7 +30,6 @@ final class DroppedWrites {
     private static final int PERIODS = 41;
 
     private static final int LEAST_SLOTS = 1024;
-    private static final int SLOT_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     // A write makes good the older ones to its object that have its own rank, or a lower one.
@@ -44,8 +43,11 @@ final class DroppedWrites {
     private static final int RANK_BITS = 2;
     private static final int TOGETHER = 64;
 
-    private static final int MOST_TAGS_BYTES = 8 << 20;
-    private static final int BYTES_PER_TAGS = 100;
+    // A slot's words: a key, the highest seq that was dropped under it, and the number of that one's tags above its period.
+    // The period is that of the last drop. It is 0 if the slot is free, and 1 once the write is made good.
+    private static final int WORDS = 3;
+    private static final int SEQ = 1;
+    private static final int STATE = 2;
 
     /** Kept so that the compiler cannot drop the reads that make it. */
     long fetched;
@@ -54,18 +56,12 @@ final class DroppedWrites {
     private final int mostSlots;
     private final long startNanos;
 
-    /** For each slot a key and the highest seq that was dropped under it. Probing is linear. */
+    private int slots;
+
+    /** All of a slot lies together, so that it is one fetch from memory. Probing is linear. */
     private long[] entries = {};
 
-    /** For each slot the period of its last drop. It is 0 if the slot is free, and 1 once the write is made good. */
-    private int[] droppedIn = {};
-
-    /** For each slot the number from 1 of its highest seq's tags, if there was room for them. References would keep the collector busy. */
-    private int[] tags = {};
-
-    private final List<Tags> distinctTags = new ArrayList<>();
-    private final Map<ByteString, Integer> numbersOfTags = new HashMap<>();
-    private int tagsBytes;
+    private final DistinctTags distinctTags = new DistinctTags();
     private Handover overtaken = new Handover();
     private Handover sent = new Handover();
     /** An overload drops far more of these, so they have a room of their own. */
@@ -73,9 +69,6 @@ final class DroppedWrites {
 
     private Handover offered = new Handover();
     private int used;
-
-    /** A bit for each that any slot has had. */
-    private int ranks;
 
     /** How many are missing from each of the last periods, as a ring, and from all. */
     private final int[] missingFrom = new int[PERIODS];
@@ -86,7 +79,7 @@ final class DroppedWrites {
     private int period = PERIODS + 1;
 
     DroppedWrites(int mostBytes, long nowNanos) {
-        mostSlots = Math.max(LEAST_SLOTS, Integer.highestOneBit(mostBytes / SLOT_BYTES));
+        mostSlots = Math.max(LEAST_SLOTS, Integer.highestOneBit(mostBytes / (WORDS * Long.BYTES)));
         startNanos = nowNanos;
     }
 
@@ -96,9 +89,6 @@ final class DroppedWrites {
         if (missing == 0 && used > 0) {
             allocate(0);
             distinctTags.clear();
-            numbersOfTags.clear();
-            ranks = 0;
-            tagsBytes = 0;
             overtaken = new Handover();
             sent = new Handover();
             unsent = new Handover();
@@ -112,49 +102,47 @@ final class DroppedWrites {
         return missing == 0 ? Batch.NEVER : triedNanos;
     }
 
-    void add(Submission submission, int index, boolean wasSent, long firstTriedNanos, long nowNanos) {
+    void add(Submission submission, int from, int to, boolean wasSent, long firstTriedNanos, long nowNanos) {
         lapse(nowNanos);
         triedNanos = Math.min(triedNanos(), firstTriedNanos);
-        Handover own = wasSent ? sent : unsent;
-        Handover handover = own.hasRoom() ? own : null;
-        if (handover != null) {
-            handover.add(Packing.spelled(submission.sheet(), index), nowNanos);
-        }
         missingSinceNanos = missing == 0 ? nowNanos : missingSinceNanos;
-        if (index % TOGETHER == 0 && used > 0) {
-            fetch(submission, index, submission.size()); // Its neighbours are likely to follow.
-        }
-        int rank = rank(submission.sheet(), index);
-        boolean hasFields = submission.sheet().has(Columns.FIELD_NAMES, index);
-        if (rank != REPORT || !hasFields) { // Whatever makes good its fields also does its place.
-            addPart(submission, index, rank, tagsOf(submission.sheet(), index), handover);
-        }
-        if (hasFields) {
-            addPart(submission, index, FIELDS, 0, handover);
+        Sheet sheet = submission.sheet();
+        Handover own = wasSent ? sent : unsent;
+        for (int index = from; index < to; index++) {
+            if ((index - from) % TOGETHER == 0 && used > 0) {
+                fetch(submission, index, to);
+            }
+            Handover handover = own.hasRoom() ? own : null;
+            if (handover != null) {
+                handover.add(Packing.spelled(sheet, index), nowNanos);
+            }
+            int rank = rank(sheet, index);
+            long key = key(submission, index);
+            long seq = sheet.get(Columns.SEQ, index, 0);
+            boolean hasFields = sheet.has(Columns.FIELD_NAMES, index);
+            if (rank != REPORT || !hasFields) { // Whatever makes good its fields also does its place.
+                addPart(key | rank, seq, rank == REPORT_WITH_TAGS ? distinctTags.numberOf(sheet, index) : 0, handover);
+            }
+            if (hasFields) {
+                addPart(key | FIELDS, seq, 0, handover);
+            }
         }
     }
 
-    private void addPart(Submission submission, int index, int rank, int ownTags, @Nullable Handover handover) {
-        if (4L * used >= 3L * droppedIn.length) {
+    private void addPart(long key, long seq, int tags, @Nullable Handover handover) {
+        // Searches grow long in a table that is over half full.
+        if (4L * used >= (slots < mostSlots ? 2L : 3L) * slots) {
             makeRoom();
         }
-        long key = key(submission, index, rank);
-        long seq = submission.sheet().get(Columns.SEQ, index, 0);
         if (handover != null) {
             handover.parts.add(new Handover.Part(key, seq));
         }
-        int slot = find(key);
-        int newest = ownTags;
-        ranks |= 1 << rank;
-        if (isMissing(droppedIn[slot])) {
-            newest = rank != REPORT_WITH_TAGS || seq > entries[2 * slot + 1] ? newest : tags[slot];
-            seq = Math.max(seq, entries[2 * slot + 1]);
-            count(droppedIn[slot], -1);
+        int at = find(key);
+        boolean older = isMissing(droppedIn(at)) && seq <= entries[at + SEQ];
+        if (isMissing(droppedIn(at))) {
+            count(droppedIn(at), -1);
         }
-        put(slot, key, seq, period);
-        if (rank == REPORT_WITH_TAGS) {
-            tags[slot] = newest;
-        }
+        put(at, key, older ? entries[at + SEQ] : seq, (long) (older ? tags(at) : tags) << Integer.SIZE | period);
         count(period, 1);
     }
 
@@ -165,17 +153,24 @@ final class DroppedWrites {
             if ((index - from) % TOGETHER == 0) {
                 fetch(submission, index, to);
             }
-            long seq = sheet.get(Columns.SEQ, index, 0);
-            int own = rank(sheet, index);
-            for (int rank = own; rank >= REPORT; rank--) {
-                makeGood(submission, index, rank, seq);
+            long key = key(submission, index);
+            // All that it could make good lies between here and the next free slot.
+            for (int at = home(key); droppedIn(at) != 0; at = next(at)) {
+                if (entries[at] >>> RANK_BITS == key >>> RANK_BITS
+                        && isMissingUpTo(at, sheet.get(Columns.SEQ, index, 0))) {
+                    onSettled(at, sheet, index);
+                }
             }
-            if (own == REMOVAL || sheet.has(Columns.FIELD_NAMES, index)) {
-                makeGood(submission, index, FIELDS, seq);
-            }
-            if (own == REPORT && tagsBytes > 0 && overtaken.hasRoom()) {
-                overtake(key(submission, index, REPORT_WITH_TAGS), seq, sheet, index);
-            }
+        }
+    }
+
+    private void onSettled(int at, Sheet sheet, int row) {
+        int own = rank(sheet, row);
+        int lost = (int) entries[at] & ((1 << RANK_BITS) - 1);
+        if (lost == FIELDS ? own == REMOVAL || sheet.has(Columns.FIELD_NAMES, row) : lost <= own) {
+            makeGood(at);
+        } else if (lost == REPORT_WITH_TAGS && tags(at) != 0 && overtaken.hasRoom()) {
+            overtake(at, sheet, row);
         }
     }
 
@@ -198,8 +193,9 @@ final class DroppedWrites {
     void onHandedOver(Handover some) {
         for (int i = 0; i < some.parts.size() && missing > 0; i++) {
             Handover.Part part = some.parts.get(i);
-            if (droppedIn[find(part.key())] <= periodAt(some.droppedNanos)) {
-                makeGood(part.key(), part.seq());
+            int at = find(part.key());
+            if (droppedIn(at) <= periodAt(some.droppedNanos) && isMissingUpTo(at, part.seq())) {
+                makeGood(at);
             }
         }
         offered = some.equals(offered) ? new Handover() : offered;
@@ -209,64 +205,43 @@ final class DroppedWrites {
     private void fetch(Submission submission, int from, int to) {
         int count = Math.min(TOGETHER, to - from);
         for (int i = 0; i < count; i++) {
-            homes[i] = home(key(submission, from + i, REPORT));
+            homes[i] = home(key(submission, from + i));
         }
         long read = 0;
         for (int i = 0; i < count; i++) {
-            read += droppedIn[homes[i]] + entries[2 * homes[i]];
+            read += entries[homes[i]] + entries[Math.min(entries.length - 1, homes[i] + 2 * WORDS + STATE)];
         }
         fetched += read;
     }
 
-    private void makeGood(Submission submission, int index, int rank, long seq) {
-        if ((ranks >> rank & 1) != 0) {
-            makeGood(key(submission, index, rank), seq);
-        }
-    }
-
-    private void makeGood(long key, long seq) {
-        int slot = find(key);
-        if (isMissingUpTo(slot, seq)) {
-            count(droppedIn[slot], -1);
-            droppedIn[slot] = 1;
-        }
+    private void makeGood(int at) {
+        count(droppedIn(at), -1);
+        entries[at + STATE] = 1;
     }
 
     /** The later report lends its id and its place, which cannot count under an older seq. */
-    private void overtake(long key, long seq, Sheet sheet, int row) {
-        int slot = find(key);
-        if (isMissingUpTo(slot, seq) && tags[slot] != 0) {
+    private void overtake(int at, Sheet sheet, int row) {
+        distinctTags.get(tags(at)).ifPresent(tags -> {
             Write write = Packing.spelled(sheet, row).toBuilder()
-                    .setSeq(entries[2 * slot + 1])
-                    .setTags(distinctTags.get(tags[slot] - 1))
+                    .setSeq(entries[at + SEQ])
+                    .setTags(tags)
                     .clearFields()
                     .build();
-            overtaken.add(write, startNanos + (droppedIn[slot] - PERIODS) * PERIOD_NANOS - 1);
-            overtaken.parts.add(new Handover.Part(key, write.getSeq()));
-        }
+            overtaken.add(write, startNanos + (droppedIn(at) - PERIODS) * PERIOD_NANOS - 1);
+            overtaken.parts.add(new Handover.Part(entries[at], write.getSeq()));
+        });
     }
 
-    private boolean isMissingUpTo(int slot, long seq) {
-        return isMissing(droppedIn[slot]) && entries[2 * slot + 1] <= seq;
+    private boolean isMissingUpTo(int at, long seq) {
+        return isMissing(droppedIn(at)) && entries[at + SEQ] <= seq;
     }
 
-    private int tagsOf(Sheet sheet, int row) {
-        if (rank(sheet, row) != REPORT_WITH_TAGS) {
-            return 0;
-        }
-        ByteString own = WriteRows.text(sheet, Columns.LIST, row);
-        int number = numbersOfTags.getOrDefault(own, 0);
-        if (number == 0 && tagsBytes < MOST_TAGS_BYTES) {
-            try {
-                distinctTags.add(Tags.parseFrom(own));
-            } catch (InvalidProtocolBufferException unreadable) {
-                return 0;
-            }
-            number = distinctTags.size();
-            numbersOfTags.put(own, number);
-            tagsBytes += BYTES_PER_TAGS + own.size();
-        }
-        return number;
+    private int droppedIn(int at) {
+        return (int) entries[at + STATE];
+    }
+
+    private int tags(int at) {
+        return (int) (entries[at + STATE] >>> Integer.SIZE);
     }
 
     private static int rank(Sheet sheet, int row) {
@@ -276,13 +251,13 @@ final class DroppedWrites {
         return sheet.has(Columns.LIST, row) ? REPORT_WITH_TAGS : REPORT;
     }
 
-    /** Only the same write again makes good a mark, and only one of the same epoch any other. */
-    private static long key(Submission submission, int index, int rank) {
+    /** Only the same write again makes good a mark, and only one of the same epoch any other. A rank goes into its lowest bits. */
+    private static long key(Submission submission, int index) {
         Sheet sheet = submission.sheet();
         long variant = sheet.get(Columns.KIND, index) == WriteRows.OTHER
                 ? ~Integer.toUnsignedLong(WriteRows.spell(sheet, index).hashCode())
                 : sheet.get(Columns.EPOCH, index, 0);
-        return (submission.idHash(index) + variant * MIXER) << RANK_BITS | rank;
+        return (submission.idHash(index) + variant * MIXER) << RANK_BITS;
     }
 
     private boolean isMissing(int droppedPeriod) {
@@ -307,44 +282,46 @@ final class DroppedWrites {
 
     /** If too many are missing, it forgets which. They still count, until they lapse. */
     private void makeRoom() {
-        long[] oldEntries = entries;
-        int[] oldPeriods = droppedIn;
-        int[] oldTags = tags;
-        long kept = Arrays.stream(oldPeriods).filter(this::isMissing).count();
-        allocate((int) Math.min(mostSlots, Math.max(LEAST_SLOTS, 4 * Long.highestOneBit(kept))));
-        for (int old = 0; old < oldPeriods.length && 2 * kept <= droppedIn.length; old++) {
-            if (isMissing(oldPeriods[old])) {
-                int slot = find(oldEntries[2 * old]);
-                put(slot, oldEntries[2 * old], oldEntries[2 * old + 1], oldPeriods[old]);
-                tags[slot] = oldTags[old];
+        long[] old = entries;
+        long kept = 0;
+        for (int at = 0; at < old.length; at += WORDS) {
+            kept += isMissing((int) old[at + STATE]) ? 1 : 0;
+        }
+        allocate((int) Math.min(mostSlots, Math.max(LEAST_SLOTS, 8 * Long.highestOneBit(kept))));
+        for (int at = 0; at < old.length && 2 * kept <= slots; at += WORDS) {
+            if (isMissing((int) old[at + STATE])) {
+                put(find(old[at]), old[at], old[at + SEQ], old[at + STATE]);
             }
         }
     }
 
-    private void allocate(int slots) {
-        entries = new long[2 * slots];
-        droppedIn = new int[slots];
-        tags = new int[slots];
+    private void allocate(int count) {
+        slots = count;
+        entries = new long[WORDS * count];
         used = 0;
     }
 
-    private void put(int slot, long key, long seq, int droppedPeriod) {
-        used += droppedIn[slot] == 0 ? 1 : 0;
-        entries[2 * slot] = key;
-        entries[2 * slot + 1] = seq;
-        droppedIn[slot] = droppedPeriod;
+    private void put(int at, long key, long seq, long state) {
+        used += droppedIn(at) == 0 ? 1 : 0;
+        entries[at] = key;
+        entries[at + SEQ] = seq;
+        entries[at + STATE] = state;
     }
 
     /** All ranks of an object lie together. */
     private int home(long key) {
-        return (int) (((key >>> RANK_BITS) * MIXER) >>> Long.numberOfLeadingZeros(droppedIn.length - 1L));
+        return WORDS * (int) (((key >>> RANK_BITS) * MIXER) >>> Long.numberOfLeadingZeros(slots - 1L));
+    }
+
+    private int next(int at) {
+        return at + WORDS == entries.length ? 0 : at + WORDS;
     }
 
     private int find(long key) {
-        int slot = home(key);
-        while (droppedIn[slot] != 0 && entries[2 * slot] != key) {
-            slot = (slot + 1) & (droppedIn.length - 1);
+        int at = home(key);
+        while (droppedIn(at) != 0 && entries[at] != key) {
+            at = next(at);
         }
-        return slot;
+        return at;
     }
 }

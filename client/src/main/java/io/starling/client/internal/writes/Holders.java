@@ -43,7 +43,7 @@ public final class Holders {
         if (slots[at] == 0) {
             used++;
         } else {
-            Batch holder = batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
+            Batch holder = holderAt(at);
             boolean closed = (slots[at] >>> NUMBER_BITS & 1) != 0;
             if (holder != null && (holder != batch || alone || closed)) {
                 slots[at] = slot(idHash, true, holder.number); // All after it wait too.
@@ -57,18 +57,22 @@ public final class Holders {
     /** Claims writes for as long as nobody is in their way. Returns the first that it did not. Then add those to it. */
     int claimWhileFree(Submission submission, int from, int to, Batch batch) {
         makeRoom(to - from, batch);
-        fetch(submission, from, to);
         int number = numberOf(batch);
         for (int index = from; index < to; index++) {
             long idHash = submission.idHash(index);
             int at = find(idHash);
-            if (slots[at] != 0) {
+            if (slots[at] == 0) {
+                used++;
+            } else if (holderAt(at) != null) {
                 return index;
             }
             slots[at] = slot(idHash, submission.goesAlone(index), number);
-            used++;
         }
         return to;
+    }
+
+    private @Nullable Batch holderAt(int at) {
+        return batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
     }
 
     private void makeRoom(int writes, Batch batch) {
@@ -84,7 +88,7 @@ public final class Holders {
     }
 
     /** Reads the places of some writes into the processor's cache, in a loop so tight that the misses overlap. */
-    private void fetch(Submission submission, int from, int to) {
+    void fetch(Submission submission, int from, int to) {
         long read = 0;
         for (int index = from; index < to; index++) {
             read += slots[home(submission.idHash(index))];

@@ -138,9 +138,14 @@ final class Names {
         return oldest;
     }
 
-    /** The same for one write that is given up. If it is named, it is late only once its name is due again. */
-    static long triedNanos(Submission submission, int index, long triedNanos, long now) {
-        return isNamed(submission, index, now) ? submission.namedNanos(index) + RENEW_NANOS : triedNanos;
+    /** The same for some writes that are given up. One that is named is late only once its name is due again. */
+    static long triedNanos(Submission submission, int from, int to, long triedNanos, long now) {
+        long oldest = Batch.NEVER;
+        for (int index = from; index < to; index++) {
+            oldest = Math.min(
+                    oldest, isNamed(submission, index, now) ? submission.namedNanos(index) + RENEW_NANOS : triedNanos);
+        }
+        return oldest;
     }
 
     private boolean isToBeOffered(long namedNanos, long now) {

@@ -17,6 +17,9 @@ final class Outcomes extends WriteResults {
     /** Unless 0, every write was applied at this snapshot, and the lists are empty. */
     private long allAppliedAt;
 
+    /** The same if every write was refused. */
+    private @Nullable WriteDetail allRefusedFor;
+
     private Outcome[] outcomes = {};
     private long[] snapshots = {};
 
@@ -37,13 +40,13 @@ final class Outcomes extends WriteResults {
     @Override
     public Outcome outcome(int index) {
         Objects.checkIndex(index, size);
-        return allAppliedAt != 0 ? Outcome.APPLIED : outcomes[index];
+        return allAppliedAt != 0 ? Outcome.APPLIED : allRefusedFor != null ? Outcome.REFUSED : outcomes[index];
     }
 
     @Override
     public long snapshot(int index) {
         Objects.checkIndex(index, size);
-        return allAppliedAt != 0 ? allAppliedAt : snapshots[index];
+        return allAppliedAt != 0 || allRefusedFor != null ? allAppliedAt : snapshots[index];
     }
 
     @Override
@@ -54,7 +57,7 @@ final class Outcomes extends WriteResults {
     @Override
     public WriteResult get(int index) {
         WriteDetail detail =
-                Objects.requireNonNullElse(details == null ? null : details[index], WriteDetail.getDefaultInstance());
+                Objects.requireNonNullElse(details == null ? allRefusedFor : details[index], WriteDetail.getDefaultInstance());
         return new WriteResult(
                 outcome(index),
                 snapshot(index),
@@ -80,6 +83,17 @@ final class Outcomes extends WriteResults {
             makeLists();
             Arrays.fill(outcomes, from, to, Outcome.APPLIED);
             Arrays.fill(snapshots, from, to, snapshot);
+        }
+    }
+
+    /** Those with an attempt that may apply end as unknown. */
+    void setRefused(int from, int to, WriteDetail cause) {
+        if (to - from == size && until.length == 0) {
+            allRefusedFor = cause;
+            return;
+        }
+        for (int index = from; index < to; index++) {
+            set(index, Outcome.REFUSED, 0, cause);
         }
     }
 

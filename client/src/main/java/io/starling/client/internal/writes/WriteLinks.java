@@ -188,6 +188,15 @@ final class WriteLinks {
         return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
+    /** How long an answer takes at present, up to half the credit. The rest is likely to be this client's own queue. */
+    long answerNanos() {
+        long creditNanos = 0;
+        for (WriteLink link : links) {
+            creditNanos = Math.max(creditNanos, link.creditNanos);
+        }
+        return Math.min(usualNanos, creditNanos / 2);
+    }
+
     /** Whether next to nothing is on its way to any gateway. */
     boolean areIdle() {
         return links.stream().mapToLong(link -> link.unansweredBytes).sum() < LARGE_BYTES;
@@ -293,6 +302,10 @@ final class WriteLinks {
         List<WriteLink> choice = probation.trusted(able, link -> link.gateway).stream()
                 .filter(WriteLink::hasCredit)
                 .toList();
+        if (choice.isEmpty() && heldNanos >= HEARTBEAT_NANOS) {
+            // A gateway that was only late is better than a backlog.
+            choice = able.stream().filter(link -> link.serves && link.hasCredit()).toList();
+        }
         if (choice.isEmpty()) {
             return false;
         }
@@ -376,6 +389,9 @@ final class WriteLinks {
         private boolean toldHolding;
         private boolean takesNames;
         private boolean handsOver;
+
+        /** Whether it has carried out the last request that it answered. */
+        private boolean serves;
 
         /** What to do with the answer to each request whose writes are only to be accounted for, by its number. */
         private final Map<Long, Consumer<WriteReply>> offers = new HashMap<>();
@@ -626,10 +642,11 @@ final class WriteLinks {
             }
         }
 
-        /** What is on its way to a far gateway or back keeps nobody waiting there. */
+        /** What is on its way to a far gateway or back, or lies here unread, keeps nobody waiting there. */
         private void settle(Request request, WriteReply reply) {
             long now = loop.now();
             boolean failed = hasFailed(reply);
+            serves = !failed;
             isCutOff = failed && reply.getTime() == 0 && directory.mayBeBalancer(gateway);
             if (failed) {
                 window.onFailed(request.ticket, creditNanos + leastRoundTripNanos, now);
@@ -639,7 +656,7 @@ final class WriteLinks {
                     loop.schedule(reply.getRetryAfterMs() * Loop.MILLI, () -> window.onTurnedAway(kept));
                 }
             } else {
-                window.onAnswered(request.ticket, creditNanos + leastRoundTripNanos, now);
+                window.onAnswered(request.ticket, creditNanos + leastRoundTripNanos + loop.lateNanos(), now);
                 usualNanos = done.lagNanos(request.number) == 0 ? now - request.sentNanos : usualNanos;
                 settledNanos = now;
             }

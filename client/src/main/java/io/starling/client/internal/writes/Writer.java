@@ -149,10 +149,7 @@ public final class Writer implements WriteLinks.Listener {
             return;
         }
         submission.release();
-        WriteDetail detail = error(obstacle);
-        for (int index = 0; index < submission.size(); index++) {
-            submission.results.set(index, Outcome.REFUSED, 0, detail);
-        }
+        submission.results.setRefused(0, submission.size(), error(obstacle));
         submission.callback.accept(submission.results);
     }
 
@@ -217,9 +214,7 @@ public final class Writer implements WriteLinks.Listener {
             Submission submission = inbox.remove();
             left -= submission.size();
             names.onWrites(submission.size());
-            for (int from = 0; from < submission.size(); from += Holders.TOGETHER) {
-                admit(submission, from, Math.min(submission.size(), from + Holders.TOGETHER));
-            }
+            admit(submission, 0, submission.size(), 0);
         }
         if (left <= 0 && !behindInbox && !inbox.isEmpty()) {
             behindInbox = true;
@@ -235,14 +230,21 @@ public final class Writer implements WriteLinks.Listener {
         }
     }
 
-    private void admit(Submission submission, int from, int to) {
-        boolean usual = submission.garbled.isEmpty() && filling.fits(submission, from, to);
-        int next = usual ? holders.claimWhileFree(submission, from, to, filling) : from;
-        if (next > from) {
-            filling.add(submission, from, next);
-        }
-        while (next < to) {
-            admitOne(submission, next++, 0);
+    private void admit(Submission submission, int from, int to, long countsFromNanos) {
+        for (int next = from; next < to; ) {
+            int end = Math.min(to, next + Holders.TOGETHER);
+            holders.fetch(submission, next, end);
+            while (next < end) {
+                boolean usual = submission.garbled.isEmpty() && filling.fits(submission, next, end);
+                int free = usual ? holders.claimWhileFree(submission, next, end, filling) : next;
+                if (free > next) {
+                    filling.add(submission, next, free, countsFromNanos);
+                }
+                if (free < end) {
+                    admitOne(submission, free++, countsFromNanos);
+                }
+                next = free;
+            }
         }
     }
 
@@ -515,7 +517,7 @@ public final class Writer implements WriteLinks.Listener {
         if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
             retry.takeOver(submission, index, triedNanos);
         } else {
-            drop(retry, submission, index, cause, triedNanos, loop.now());
+            drop(retry, submission, index, index + 1, cause, triedNanos, loop.now());
         }
     }
 
@@ -530,14 +532,15 @@ public final class Writer implements WriteLinks.Listener {
         rest.laterMayFit = batch.laterMayFit;
         WriteDetail cause = error(reason);
         long triedNanos = batch.triedNanos(loop.now());
-
-        batch.forEach((submission, index) -> {
-            if (isOverdue(batch, batch.sinceNanos(submission), now)) {
-                drop(batch, submission, index, cause, triedNanos, now);
+        for (Batch.Run run : batch.runs) {
+            if (isOverdue(batch, batch.sinceNanos(run.submission), now)) {
+                drop(batch, run.submission, run.from, run.to, cause, triedNanos, now);
             } else {
-                rest.takeOver(submission, index, triedNanos);
+                for (int index = run.from; index < run.to; index++) {
+                    rest.takeOver(run.submission, index, triedNanos);
+                }
             }
-        });
+        }
         conclude(batch, rest);
     }
 
@@ -555,33 +558,38 @@ public final class Writer implements WriteLinks.Listener {
         seal();
     }
 
-    /** In overload most are overdue, and would only hold their objects against newer writes. */
+    /** In overload most are overdue, and would only hold their objects against newer writes. To wait for one answer is no backlog. */
     private void admit(Batch waiting, long triedNanos) {
         long now = loop.now();
         WriteDetail cause = !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(OVERLOADED) : null;
-        waiting.forEach((submission, index) -> {
-            if (cause != null && isOverdue(waiting, submission.submittedNanos, now)) {
-                drop(waiting, submission, index, cause, triedNanos, now);
+        for (Batch.Run run : waiting.runs) {
+            if (cause != null && isOverdue(waiting, run.submission.submittedNanos + links.answerNanos(), now)) {
+                drop(waiting, run.submission, run.from, run.to, cause, triedNanos, now);
             } else {
-                admitOne(submission, index, triedNanos);
+                admit(run.submission, run.from, run.to, triedNanos);
             }
-        });
+        }
     }
 
-    /** A gateway that has failed the write may be one that nobody hears, so it counts here too. */
-    private void drop(Batch from, Submission submission, int index, WriteDetail cause, long triedNanos, long now) {
-        if (live && !from.findsNoRoom && now != DENIED) {
-            dropped.add(
-                    submission, index, from.failures > 0, Names.triedNanos(submission, index, triedNanos, now), now);
+    /** A gateway that has failed the writes may be one that nobody hears, so they count here too. */
+    private void drop(
+            Batch batch, Submission submission, int from, int to, WriteDetail cause, long triedNanos, long now) {
+        if (live && !batch.findsNoRoom && now != DENIED) {
+            dropped.add(submission, from, to, batch.failures > 0, Names.triedNanos(submission, from, to, triedNanos, now), now);
         }
-        settle(submission, index, Outcome.REFUSED, 0, cause);
+        stopFor(cause);
+        submission.results.setRefused(from, to, cause);
+        onSettled(submission, to - from);
+    }
+
+    private void stopFor(WriteDetail refusal) {
+        if (stopsAtFailure && stopped == null) {
+            stopped = "An earlier write failed: " + refusal.getError();
+        }
     }
 
     private void settle(
             Submission submission, int index, Outcome outcome, long snapshot, @Nullable WriteDetail detail) {
-        if (stopsAtFailure && stopped == null && outcome == Outcome.REFUSED && detail != null) {
-            stopped = "An earlier write failed: " + detail.getError();
-        }
         submission.results.set(index, outcome, snapshot, detail);
         onSettled(submission, 1);
     }

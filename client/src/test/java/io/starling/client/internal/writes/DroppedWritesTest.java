@@ -90,9 +90,7 @@ class DroppedWritesTest {
     }
 
     private void drop(Submission writes, long nowNanos) {
-        for (int index = 0; index < writes.size(); index++) {
-            dropped.add(writes, index, false, nowNanos, nowNanos);
-        }
+        dropped.add(writes, 0, writes.size(), false, nowNanos, nowNanos);
     }
 
     private static Submission writes(Kind kind, int objects, long seq) {
