@@ -17,6 +17,11 @@ final class Credit {
     /** The distance rises by only a part in so many of the time that passes, since a longer round trip is mostly a stall. */
     private static final int RISE_PARTS = 50;
 
+    /** A slow answer is forgotten by a part in so many of the time that passes. */
+    private static final int FADE_PARTS = 4;
+
+    private static final int QUEUE_WEIGHT = 3;
+
     /** From a beat to the cut that answers it, of late. A write takes about two of these, however few writes there are. */
     private volatile long roundTripNanos;
 
@@ -26,11 +31,16 @@ final class Credit {
     /** The ledger may be further away than the cutter. */
     private volatile long ledgerNanos;
 
+    /** The most by which the answer to a live batch has lately been late, while little waited behind it. */
+    private volatile long answerNanos;
+
+    private long answeredNanos;
     private long measuredNanos;
     private volatile boolean stale;
 
     Credit(long nowNanos) {
         measuredNanos = nowNanos;
+        answeredNanos = nowNanos;
     }
 
     void onRoundTrip(long nanos, boolean resultsAreStale, long nowNanos) {
@@ -50,9 +60,20 @@ final class Credit {
         onLedgerDistance(Math.min(ledgerNanos, tookNanos));
     }
 
-    /** Slow rounds earn senders more only once results are stale anyway. */
+    /** @param queuedNanos how long its writes had waited for it. If that is long, senders already send all that can be taken. */
+    void onAnswered(long tookNanos, long queuedNanos, long nowNanos) {
+        long faded = answerNanos - (nowNanos - answeredNanos) / FADE_PARTS;
+        answerNanos = Math.max(faded, Math.min(tookNanos, Lease.TERM_NANOS) - LIVE_NANOS - QUEUE_WEIGHT * queuedNanos);
+        answeredNanos = nowNanos;
+    }
+
+    /**
+     * A window shrinks for as long as answers take longer than its credit, even if nothing waits for them. So the credit must
+     * exceed what a write takes on nodes that are short of CPU. Senders get that only once results are stale anyway.
+     */
     long ofSendersNanos() {
-        return Freshness.CREDIT_NANOS + 2 * (stale ? Math.max(ledgerNanos, roundTripNanos) : distanceNanos);
+        return Freshness.CREDIT_NANOS
+                + (stale ? Math.max(answerNanos, 2 * Math.max(ledgerNanos, roundTripNanos)) : 2 * distanceNanos);
     }
 
     long ofBatchesNanos(boolean live) {

@@ -160,6 +160,7 @@ final class GatewayLog {
             if (batch.number == outcome.getNumber() && batch.writer.getId() == outcome.getWriter()) {
                 if (batch.onOutcome(outcome)) {
                     all.remove();
+                    batch.lane.onAnswered(batch, env.nanos());
                 }
                 return;
             }

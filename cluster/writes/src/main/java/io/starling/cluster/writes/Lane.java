@@ -108,6 +108,12 @@ final class Lane {
         unabsorbed.addLast(new Committed(ticket, by));
     }
 
+    void onAnswered(OpenBatch batch, long nowNanos) {
+        if (live) {
+            credit.onAnswered(nowNanos - batch.madeNanos(), batch.madeNanos() - batch.admittedNanos(), nowNanos);
+        }
+    }
+
     void onVoid(Window.Ticket ticket, long nowNanos) {
         window.onFailed(ticket, credit.ofBatchesNanos(live), nowNanos);
     }

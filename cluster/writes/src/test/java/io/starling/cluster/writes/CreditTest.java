@@ -25,4 +25,18 @@ class CreditTest {
             assertThat(window.room()).isGreaterThan(10_000);
         }
     }
+
+    @Test
+    void norDoesALedgerThatAnswersLateWhileRoundsAreQuick() {
+        for (int cut = 1; cut <= 10; cut++) {
+            credit.onRoundTrip(millis(20), true, millis(2000 + 20 * cut));
+        }
+        credit.onAnswered(millis(400), millis(10), millis(2200));
+        var window = new Window(1);
+        window.onAnswered(window.take(10_000, 0), credit.ofSendersNanos(), millis(450));
+        assertThat(window.room()).isGreaterThan(10_000);
+
+        credit.onAnswered(millis(400), millis(100), millis(5000));
+        assertThat(credit.ofSendersNanos()).as("once writes queue at the gateway").isLessThan(millis(300));
+    }
 }
