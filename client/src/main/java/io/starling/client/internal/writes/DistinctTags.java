@@ -63,9 +63,9 @@ final class DistinctTags {
     private static int hash(byte[] texts, int from, int to) {
         long hash = 0;
         for (int at = from; at < to; at += Long.BYTES) {
-            long word = Varints.word(texts, at) << Byte.SIZE * Math.max(0, at + Long.BYTES - to);
+            long word = Varints.word(texts, at) << (Byte.SIZE * Math.max(0, at + Long.BYTES - to));
             hash = (Long.rotateLeft(hash, 29) ^ word) * 0x9E3779B97F4A7C15L;
         }
-        return (int) (((hash ^ hash >>> Integer.SIZE) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+        return (int) (((hash ^ (hash >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
     }
 }

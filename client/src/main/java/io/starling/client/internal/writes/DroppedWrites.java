@@ -1,17 +1,9 @@
 package io.starling.client.internal.writes;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
-import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +35,8 @@ final class DroppedWrites {
     private static final int RANK_BITS = 2;
     private static final int TOGETHER = 64;
 
-    // A slot's words: a key, the highest seq that was dropped under it, and the number of that one's tags above its period.
+    // A slot's words: a key, the highest seq that was dropped under it, and the number of that one's tags above its
+    // period.
     // The period is that of the last drop. It is 0 if the slot is free, and 1 once the write is made good.
     private static final int WORDS = 3;
     private static final int SEQ = 1;

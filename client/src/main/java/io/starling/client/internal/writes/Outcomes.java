@@ -56,8 +56,8 @@ final class Outcomes extends WriteResults {
 
     @Override
     public WriteResult get(int index) {
-        WriteDetail detail =
-                Objects.requireNonNullElse(details == null ? allRefusedFor : details[index], WriteDetail.getDefaultInstance());
+        WriteDetail detail = Objects.requireNonNullElse(
+                details == null ? allRefusedFor : details[index], WriteDetail.getDefaultInstance());
         return new WriteResult(
                 outcome(index),
                 snapshot(index),

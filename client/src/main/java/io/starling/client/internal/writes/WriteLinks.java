@@ -304,7 +304,9 @@ final class WriteLinks {
                 .toList();
         if (choice.isEmpty() && heldNanos >= HEARTBEAT_NANOS) {
             // A gateway that was only late is better than a backlog.
-            choice = able.stream().filter(link -> link.serves && link.hasCredit()).toList();
+            choice = able.stream()
+                    .filter(link -> link.serves && link.hasCredit())
+                    .toList();
         }
         if (choice.isEmpty()) {
             return false;

@@ -575,7 +575,13 @@ public final class Writer implements WriteLinks.Listener {
     private void drop(
             Batch batch, Submission submission, int from, int to, WriteDetail cause, long triedNanos, long now) {
         if (live && !batch.findsNoRoom && now != DENIED) {
-            dropped.add(submission, from, to, batch.failures > 0, Names.triedNanos(submission, from, to, triedNanos, now), now);
+            dropped.add(
+                    submission,
+                    from,
+                    to,
+                    batch.failures > 0,
+                    Names.triedNanos(submission, from, to, triedNanos, now),
+                    now);
         }
         stopFor(cause);
         submission.results.setRefused(from, to, cause);

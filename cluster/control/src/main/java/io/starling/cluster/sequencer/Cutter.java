@@ -115,6 +115,9 @@ final class Cutter {
     /** A leader whose cuts have stopped may have been deposed. Without its echo, the node turns to the witnesses. */
     void onWord(Address from, Word word) {
         take(word);
+        if (from.node().equals(word.getNode())) {
+            logs.onSpoken(from.node(), env.nanos());
+        }
         if (committedAny && env.nanos() - publishedNanos < 2 * idleNanos()) {
             Witness.echo(env, from, word, 0);
         }
@@ -229,7 +232,7 @@ final class Cutter {
         ClearNotice clear = speakers.plan(state, advice.getSlowStandbysMap(), commit.getClearBuilder(), time, nowNanos)
                 .setPeriodNanos(idleNanos())
                 .build();
-        logs.plan(commit, time, advice.getRoundNanos(), nowNanos);
+        logs.plan(commit, speakers, clear, time, advice.getRoundNanos(), nowNanos);
         long snapshot = downtime.plan(commit, time, advice.getTripNanos());
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,

@@ -20,6 +20,7 @@ final class Gateway {
     final Progress hearing;
 
     final Progress storing;
+    final Mercy mercy;
     /** As of the last cut, if this process has had one. */
     @Nullable
     WriterRecord log;
@@ -45,6 +46,7 @@ final class Gateway {
         hearing = new Progress(settled, nowNanos);
         storing = new Progress(settled, nowNanos);
         grewNanos = nowNanos - WRITING_NANOS;
+        mercy = new Mercy(hearing, storing, nowNanos);
         this.incarnation = incarnation;
     }
 
@@ -60,6 +62,7 @@ final class Gateway {
     }
 
     void onBeat(Beat beat, long nowNanos) {
+        mercy.onHeard(nowNanos);
         hearing.reach(beat.getHeard(), nowNanos);
         if (newest == null || beat.getHeard() > newest.beat.getHeard()) {
             unanswered = 0;

@@ -4,7 +4,9 @@ import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
+import io.starling.cluster.tickets.Speakers;
 import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.ClearNotice;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.WriterRecord;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The proof waits for every open log. A gateway that {@linkplain Progress trails} the others, in hearing the cuts
  * or in getting its batches stored, has its log sealed. The next one that it opens takes no live write from before that
- * moment. So nobody waits long for it, and a false alarm costs only its own writes of that moment.
+ * moment. So nobody waits long for it, and a false alarm costs only its own writes of that moment. {@link Mercy} says
+ * when a seal would keep nothing fresh.
  */
 final class GatewayLogs {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLogs.class);
@@ -67,6 +70,14 @@ final class GatewayLogs {
         Gateway gateway = gateways.get(node);
         if (gateway != null) {
             gateway.onBeat(beat, nowNanos);
+        }
+    }
+
+    /** A word has come straight from this node, so its link to the leader works. */
+    void onSpoken(String node, long nowNanos) {
+        Gateway gateway = gateways.get(node);
+        if (gateway != null) {
+            gateway.mercy.onHeard(nowNanos);
         }
     }
 
@@ -170,8 +181,15 @@ final class GatewayLogs {
     }
 
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
-    void plan(Commit.Builder commit, long snapshot, long roundNanos, long nowNanos) {
+    void plan(
+            Commit.Builder commit,
+            Speakers speakers,
+            ClearNotice clear,
+            long snapshot,
+            long roundNanos,
+            long nowNanos) {
         compare(snapshot, roundNanos, nowNanos);
+        boolean staleAnyway = speakers.leaveNothingFresh(clear);
         long settled = state.snapshot();
         for (NodeRecord member : state.configuration().gateways()) {
             String node = Configuration.name(member);
@@ -180,6 +198,7 @@ final class GatewayLogs {
             if (gateway == null) {
                 continue;
             }
+            gateway.mercy.onCut(staleAnyway, nowNanos);
             if (gateway.wantsNewLog()) {
                 commit.addWritersBuilder()
                         .setId(random.nextLong() | 1)
@@ -190,7 +209,8 @@ final class GatewayLogs {
                 long length = mayGrow(log, gateway, snapshot)
                         ? disks.durableLength(log.getId(), log.getLength())
                         : log.getLength();
-                if (gateway.hearing.trails() || gateway.storing.trails()) {
+                if (!gateway.mercy.spares(staleAnyway, speakers.sitsOnWrites(member), nowNanos)
+                        && (gateway.hearing.trails() || gateway.storing.trails())) {
                     LOG.info(
                             "Sealing the log of {}, which does not {}",
                             node,

@@ -86,6 +86,15 @@ final class Progress {
         return trails;
     }
 
+    /** At the last cut at which it was compared. */
+    long behindNanos() {
+        return MICROSECONDS.toNanos(judgedSnapshot - snapshot);
+    }
+
+    boolean hasCaughtUp() {
+        return behindNanos() < PATIENCE_NANOS / 2;
+    }
+
     /** Whether it moves and yet stays behind, which one that wakes from a pause does not. */
     boolean keepsTrailing() {
         return movedWhileTrailing && movedNanos - firstTrailingMoveNanos >= PATIENCE_NANOS;

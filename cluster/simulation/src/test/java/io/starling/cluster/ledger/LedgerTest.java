@@ -183,8 +183,18 @@ class LedgerTest {
     @Test
     void aGatewayThatWakesRefusesWhatTheOthersHaveCalledSettled() {
         var cluster = new LedgerCluster(2);
-        cluster.world.node("gateway").stall(Address.WRITES, World.millis(600));
+        cluster.world.node("gateway").pause();
+        cluster.world.after(World.millis(600), cluster.world.node("gateway")::resume);
         cluster.run(1000);
+        cluster.finish();
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
+    }
+
+    @Test
+    void soDoesOneThatIsHeardButStuckForLongerThanItsLease() {
+        var cluster = new LedgerCluster(2);
+        cluster.world.node("gateway").stall(Address.WRITES, World.millis(1000));
+        cluster.run(1400);
         cluster.finish();
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
     }

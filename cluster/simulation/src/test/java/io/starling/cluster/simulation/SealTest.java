@@ -8,13 +8,18 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.node.WholeNodes;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write waits at a gateway that is out of touch for 600 ms, while another gateway calls its results fresh. */
 class SealTest {
@@ -53,7 +58,41 @@ class SealTest {
                         assertThatThrownBy(each::judge).hasMessageContainingAll("FRESH", "does not cover the write"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {300, 700})
+    void aGatewayThatIsStillHeardKeepsItsWritesThroughAGap(int gapMs) {
+        Outcome outcome = play((from, to, message) -> message, gapMs, away -> {
+            keepWriting(away, 1);
+            world.runFor(millis(100));
+            world.node(away).stall(Address.WRITES, millis(gapMs));
+        });
+
+        assertThat(outcome).isEqualTo(Outcome.APPLIED);
+        history.judge();
+    }
+
+    /** In the first gap a write fails that nobody retries, which makes results stale for 10 s. */
+    @Test
+    void aGatewayWhoseSealKeptNothingFreshIsSparedAtItsNextGap() {
+        Outcome second = play((from, to, message) -> message, 400, away -> {
+            world.network().isolate(List.of(away));
+            WritePort port = nodes.ports(away).writes();
+            port.tickets().open("default", port.nanos()).fail();
+            world.runFor(millis(400));
+            world.network().heal();
+            world.runFor(millis(12_000));
+            world.network().isolate(List.of(away));
+        });
+
+        assertThat(second).isEqualTo(Outcome.APPLIED);
+        history.judge();
+    }
+
     private Outcome play(Network.Tap bug, int awayMs) {
+        return play(bug, awayMs, away -> world.network().isolate(List.of(away)));
+    }
+
+    private Outcome play(Network.Tap bug, int awayMs, Consumer<String> fault) {
         ALL.forEach(name -> nodes.start(name, ALL));
         world.runFor(millis(10_000));
         String leader = nodes.status("a").orElseThrow().getLeader();
@@ -69,7 +108,7 @@ class SealTest {
         keepWriting(leader, 1);
         world.runFor(millis(500));
 
-        world.network().isolate(List.of(away));
+        fault.accept(away);
         long sentNanos = world.nanos();
         List<WriteReply> replies = new ArrayList<>();
         nodes.ports(away)

@@ -456,9 +456,6 @@ class FailedWritesTest {
 
     /** The further absences bring the node back at each phase of its words. */
     @Test
-    @ExpectedToFail(
-            value = "a node that returns can tell of refusals before it has found that their retries have applied",
-            withExceptions = AssertionError.class)
     void andMakesNothingStale() {
         for (int awayMs : List.of(600, 3000, 9000, 610, 620, 630)) {
             assertThat(returnWithRefusals(awayMs).run(5000)).containsOnly(false);

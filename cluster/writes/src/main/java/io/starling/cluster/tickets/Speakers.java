@@ -226,6 +226,20 @@ public final class Speakers {
                         && majorityNanos - speaker.heardNanos < SILENCE_NANOS);
     }
 
+    /** Whether late writes make this cut stale everywhere, in as many spaces as any node has writers in. */
+    public boolean leaveNothingFresh(ClearNotice notice) {
+        long stale = notice.getUnlistedMap().values().stream()
+                .filter(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS)
+                .count();
+        return stale > 0 && speakers.values().stream().allMatch(speaker -> speaker.word.getWrittenSpaces() <= stale);
+    }
+
+    /** Whether the gateway says that writes are stuck in it. One that gets no cuts hands its writes to the sieve instead. */
+    public boolean sitsOnWrites(NodeRecord gateway) {
+        Speaker speaker = speakers.get(Speaking.of(gateway));
+        return speaker != null && speaker.word.getOpenAgeNanos() >= Silences.SEAL_NANOS / 2;
+    }
+
     /** The nodes that made the last cut stale. */
     public List<String> late() {
         return Stream.concat(

@@ -2,6 +2,7 @@ package io.starling.cluster.tickets;
 
 import io.starling.cluster.cuts.ClusterClock;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Silences;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.SpaceWord;
@@ -11,6 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes a node's word. Two actors share it, so that the word still leaves if one is stuck. Any thread may call it. */
 public final class Voice {
+    private static final long BUSY_GAP_NANOS = Silences.WORD_NANOS - 3 * Herald.PERIOD_NANOS / 2;
+
     public final ClusterClock clock = new ClusterClock();
     public final TicketBook book;
 
@@ -79,7 +82,11 @@ public final class Voice {
         clock.onTold(Math.max(notice.getSnapshot(), notice.getClear().getTime()), env.nanos());
         if (notice.hasAskedNanos()) {
             onHeard(notice.getAskedNanos());
-            echoedUntilNanos = notice.getAskedNanos() + 2 * notice.getClear().getPeriodNanos() + Herald.PERIOD_NANOS;
+            // With writes under way cuts come in every round, and the leader must hear of a stall before it seals the
+            // log.
+            boolean busy = book.hasChangedSince(env.nanos() - BUSY_GAP_NANOS);
+            long gapNanos = Math.min(2 * notice.getClear().getPeriodNanos(), busy ? BUSY_GAP_NANOS : Long.MAX_VALUE);
+            echoedUntilNanos = notice.getAskedNanos() + gapNanos + Herald.PERIOD_NANOS;
         }
     }
 

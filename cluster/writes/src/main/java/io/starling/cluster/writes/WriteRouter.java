@@ -68,6 +68,7 @@ public final class WriteRouter implements Actor, WritePort {
     /** When a cut last said that the log is open. */
     private long openNanos;
 
+    private long reviewedNanos;
     private boolean wasPressing;
 
     private boolean ticking;
@@ -76,6 +77,7 @@ public final class WriteRouter implements Actor, WritePort {
     public WriteRouter(Env env) {
         this.env = env;
         openNanos = env.nanos();
+        reviewedNanos = openNanos;
         lease = new Lease(env::nanos);
         rate = new OfferedRate(env, TICK_NANOS);
         voice = new Voice(env);
@@ -213,7 +215,10 @@ public final class WriteRouter implements Actor, WritePort {
     }
 
     private void reviewTickets() {
-        if (env.nanos() - openNanos > TICK_NANOS + Sieve.TICK_NANOS) {
+        // After a pause of its own, the cuts that say that its log is open may be waiting to be read.
+        boolean awake = env.nanos() - reviewedNanos < TICK_NANOS;
+        reviewedNanos = env.nanos();
+        if (awake && env.nanos() - openNanos > TICK_NANOS + Sieve.TICK_NANOS) {
             log.expire();
             log.forEachUnanswered(failures::onStranded);
         }

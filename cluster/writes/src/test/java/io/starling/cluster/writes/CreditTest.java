@@ -37,6 +37,8 @@ class CreditTest {
         assertThat(window.room()).isGreaterThan(10_000);
 
         credit.onAnswered(millis(400), millis(100), millis(5000));
-        assertThat(credit.ofSendersNanos()).as("once writes queue at the gateway").isLessThan(millis(300));
+        assertThat(credit.ofSendersNanos())
+                .as("once writes queue at the gateway")
+                .isLessThan(millis(300));
     }
 }
