@@ -55,6 +55,15 @@ final class Pace {
     /** To join longer ones would save little, and a one-shot query takes several. */
     private static final long MOST_JOINED_MILLIS = 20;
 
+    /** With the pauses of collectors, this leaves a p99 of under 50 ms where a round's work takes no time. See journal 980. */
+    private static final long IDLE_STREAMING_MILLIS = Long.getLong("idle", 24);
+
+    /** A round's work passes the ledger, a host and a gateway in turn, which takes about so many times the host's part. */
+    private static final double WAIT_PER_HOST_WORK = Double.parseDouble(System.getProperty("work", "2.5"));
+
+    /** So that it seldom changes. */
+    private static final long STREAMING_STEP_MILLIS = 4;
+
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
@@ -85,6 +94,12 @@ final class Pace {
         }
         double joined = Math.min(AMPLE_SPARE_SHARE / usualSpareShare, (double) MOST_JOINED_MILLIS / roundMillis);
         return MILLISECONDS.toNanos(roundMillis) * Math.max(1, (int) joined);
+    }
+
+    /** The length at which a round and its work take as long as {@link #IDLE_STREAMING_MILLIS}, whatever the load. */
+    long streamingRoundNanos() {
+        double millis = IDLE_STREAMING_MILLIS / (1 + WAIT_PER_HOST_WORK * (1 - usualSpareShare));
+        return MILLISECONDS.toNanos(STREAMING_STEP_MILLIS * Math.round(millis / STREAMING_STEP_MILLIS));
     }
 
     /**

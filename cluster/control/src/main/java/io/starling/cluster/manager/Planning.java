@@ -86,6 +86,7 @@ final class Planning {
     Advice pace() {
         return Advice.newBuilder()
                 .setRoundNanos(planner.pace.roundNanos(configuration))
+                .setStreamingRoundNanos(planner.pace.streamingRoundNanos())
                 .setGrowthLimit(planner.fullness.growthLimit())
                 .setHostLag(planner.pace.latest())
                 .build();

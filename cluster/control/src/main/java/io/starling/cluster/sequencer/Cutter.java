@@ -61,6 +61,7 @@ final class Cutter {
     private final SealNews seals = new SealNews();
     private final ManagerLink manager;
     private final Timetable timetable;
+    private final Inflow inflow = new Inflow();
     private final Timer timer;
     private final long electedNanos;
 
@@ -103,6 +104,7 @@ final class Cutter {
         manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, speakers);
         timer = new Timer(env, this::advance);
         electedNanos = env.nanos();
+        proposedNanos = electedNanos;
         publishedNanos = electedNanos;
         previousSnapshot = state.snapshot();
     }
@@ -143,6 +145,7 @@ final class Cutter {
         if (message.hasBeat()) {
             logs.onBeat(from.node(), message.getBeat(), env.nanos());
             watermarks.onBeat(from.node(), message.getBeat(), env.nanos());
+            inflow.onBeat(message.getBeat());
             if (message.getBeat().getBarrier()) {
                 // It is ready along with its beat's batch, but does not wait long for a ledger that is stuck.
                 timetable.wantBy(env.nanos() + 2 * timetable.roundNanos());
@@ -160,7 +163,7 @@ final class Cutter {
         if (manager.advice().hasMajorityNanos()) {
             speakers.onMajority(manager.advice().getMajorityNanos());
         }
-        timetable.setRoundNanos(Math.max(1, manager.advice().getRoundNanos()));
+        timetable.setRoundNanos(inflow.roundNanos(manager.advice()));
         if (manager.change().isPresent()) {
             timetable.wantBy(env.nanos() + timetable.roundNanos());
         }
@@ -215,7 +218,9 @@ final class Cutter {
         if (timetable.hasOpenRound()) {
             meters.onProposed(nowNanos - timetable.openRoundNanos());
         }
+        inflow.onCut(nowNanos - proposedNanos);
         timetable.onCut(nowNanos);
+        timetable.setRoundNanos(inflow.roundNanos(advice));
         Map<String, GatewayLogs.Asked> asked = logs.takeAsked(nowNanos);
         disks.beforeProposal();
         long stored = disks.stored();
@@ -232,7 +237,7 @@ final class Cutter {
         ClearNotice clear = speakers.plan(state, advice.getSlowStandbysMap(), commit.getClearBuilder(), time, nowNanos)
                 .setPeriodNanos(idleNanos())
                 .build();
-        logs.plan(commit, speakers, clear, time, advice.getRoundNanos(), nowNanos);
+        logs.plan(commit, speakers, clear, time, timetable.roundNanos(), nowNanos);
         long snapshot = downtime.plan(commit, time, advice.getTripNanos());
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,

@@ -105,6 +105,7 @@ final class Beats {
                 .setBarrier(barrierWanted)
                 .setCutOff(times.isCutOff())
                 .setWatched(watched);
+        requests.describe(beat);
         sources.describe(beat);
         log.describe(beat, handedNanos);
         beat.setWord(voice.word(handedNanos));

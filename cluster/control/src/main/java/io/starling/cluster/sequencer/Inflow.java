@@ -1,0 +1,44 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.env.RecentShare;
+import io.starling.cluster.wire.Advice;
+import io.starling.cluster.wire.Beat;
+
+/**
+ * Tells whether a longer round would gather more writes. A fleet's reports come all through a round, so it would, and
+ * save cores. Callers who await each reply all send as a round's outcomes reach them, and would only be slowed down.
+ */
+final class Inflow {
+    /** Of the time between cuts, requests keep coming for at least this share while writes stream. */
+    private static final double STREAMING_SHARE = 0.25;
+
+    private final RecentShare spanned = new RecentShare(MILLISECONDS.toNanos(500));
+
+    /** The ages of the first and the last request since the last cut. All busy gateways beat at the same moment. */
+    private long firstMicros;
+
+    private long lastMicros = Long.MAX_VALUE;
+
+    void onBeat(Beat beat) {
+        if (beat.getFirstRequestMicros() > 0) {
+            firstMicros = Math.max(firstMicros, beat.getFirstRequestMicros());
+            lastMicros = Math.min(lastMicros, beat.getLastRequestMicros());
+        }
+    }
+
+    void onCut(long sinceLastNanos) {
+        long spanNanos = MICROSECONDS.toNanos(Math.max(0, firstMicros - lastMicros));
+        spanned.add(Math.min(1, (double) spanNanos / Math.max(1, sinceLastNanos)), sinceLastNanos);
+        firstMicros = 0;
+        lastMicros = Long.MAX_VALUE;
+    }
+
+    long roundNanos(Advice advice) {
+        return Math.max(
+                Math.max(1, advice.getRoundNanos()),
+                spanned.get() >= STREAMING_SHARE ? advice.getStreamingRoundNanos() : 0);
+    }
+}
