@@ -218,7 +218,7 @@ final class Cutter {
         if (timetable.hasOpenRound()) {
             meters.onProposed(nowNanos - timetable.openRoundNanos());
         }
-        inflow.onCut(nowNanos - proposedNanos);
+        inflow.onCut(nowNanos - proposedNanos, advice);
         timetable.onCut(nowNanos);
         timetable.setRoundNanos(inflow.roundNanos(advice));
         Map<String, GatewayLogs.Asked> asked = logs.takeAsked(nowNanos);
@@ -287,7 +287,7 @@ final class Cutter {
                 .setClear(own.clear)
                 .setAbsorbed(state.snapshot() - disks.lagMicros())
                 .setHostLag(advice.getHostLag())
-                .setRoundNanos(timetable.roundNanos())
+                .setRoundNanos(inflow.nextRoundNanos(advice))
                 .setCutterNanos(now)
                 .setClockGapMicros(state.commit().getClockGapMicros())
                 .setGrowthLimit(advice.getGrowthLimit())

@@ -21,6 +21,8 @@ final class Inflow {
     private long firstMicros;
 
     private long lastMicros = Long.MAX_VALUE;
+    private long leastNanos = 1;
+    private long nextLeastNanos = 1;
 
     void onBeat(Beat beat) {
         if (beat.getFirstRequestMicros() > 0) {
@@ -29,16 +31,22 @@ final class Inflow {
         }
     }
 
-    void onCut(long sinceLastNanos) {
+    void onCut(long sinceLastNanos, Advice advice) {
         long spanNanos = MICROSECONDS.toNanos(Math.max(0, firstMicros - lastMicros));
         spanned.add(Math.min(1, (double) spanNanos / Math.max(1, sinceLastNanos)), sinceLastNanos);
         firstMicros = 0;
         lastMicros = Long.MAX_VALUE;
+        leastNanos = nextLeastNanos;
+        nextLeastNanos = spanned.get() >= STREAMING_SHARE ? Math.max(1, advice.getStreamingRoundNanos()) : 1;
     }
 
+    /** Of the round under way, whose beats were timed before the last cut was heard of. */
     long roundNanos(Advice advice) {
-        return Math.max(
-                Math.max(1, advice.getRoundNanos()),
-                spanned.get() >= STREAMING_SHARE ? advice.getStreamingRoundNanos() : 0);
+        return Math.max(advice.getRoundNanos(), leastNanos);
+    }
+
+    /** What the gateways are told. */
+    long nextRoundNanos(Advice advice) {
+        return Math.max(advice.getRoundNanos(), nextLeastNanos);
     }
 }

@@ -44,7 +44,7 @@ class InflowTest {
         for (int cut = 0; cut < 100; cut++) {
             long roundNanos = inflow.roundNanos(advice);
             beatsOfRound.apply((int) NANOSECONDS.toMillis(roundNanos)).forEach(inflow::onBeat);
-            inflow.onCut(roundNanos);
+            inflow.onCut(roundNanos, advice);
         }
         return NANOSECONDS.toMillis(inflow.roundNanos(advice));
     }
