@@ -26,9 +26,10 @@ import java.util.stream.Collectors;
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
  * So rounds are longer where there are many hosts, or a node has many packets in each, and while most hosts have little time to spare.
+ * While writes stream in, they are also as long as the wait allows.
  */
 final class Pace {
-    /** On five nodes at 2M reports a second, 6 would take 4 ms off every wait for half a core more. See journal 600. */
+    /** What a caller who awaits each reply gets. Shorter rounds would hardly fit their syncs. */
     private static final long LEAST_MILLIS = 8;
 
     /** The cost goes with hosts over length, and the wait with the length. This gives 16 ms for 200 and 47 for 1,000. */
@@ -56,10 +57,13 @@ final class Pace {
     private static final long MOST_JOINED_MILLIS = 20;
 
     /** With the pauses of collectors, this leaves a p99 of under 50 ms where a round's work takes no time. See journal 980. */
-    private static final long IDLE_STREAMING_MILLIS = Long.getLong("idle", 24);
+    private static final long IDLE_STREAMING_MILLIS = 24;
 
     /** A round's work passes the ledger, a host and a gateway in turn, which takes about so many times the host's part. */
-    private static final double WAIT_PER_HOST_WORK = Double.parseDouble(System.getProperty("work", "2.5"));
+    private static final double WAIT_PER_HOST_WORK = 2.5;
+
+    /** Hosts that are busier than this allows for need the cores more than 4 ms. */
+    private static final long LEAST_STREAMING_MILLIS = 12;
 
     /** So that it seldom changes. */
     private static final long STREAMING_STEP_MILLIS = 4;
@@ -99,7 +103,7 @@ final class Pace {
     /** The length at which a round and its work take as long as {@link #IDLE_STREAMING_MILLIS}, whatever the load. */
     long streamingRoundNanos() {
         double millis = IDLE_STREAMING_MILLIS / (1 + WAIT_PER_HOST_WORK * (1 - usualSpareShare));
-        return MILLISECONDS.toNanos(STREAMING_STEP_MILLIS * Math.round(millis / STREAMING_STEP_MILLIS));
+        return MILLISECONDS.toNanos(Math.max(LEAST_STREAMING_MILLIS, STREAMING_STEP_MILLIS * Math.round(millis / STREAMING_STEP_MILLIS)));
     }
 
     /**

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
     private final Configuration configuration = new Configuration();
@@ -86,6 +88,14 @@ class PaceTest {
         assertThat(roundMillisAt(0.5f, 0.6f, 0.7f, 1, 1)).isEqualTo(plain);
         assertThat(roundMillisAt(0.5f, 0.6f, 0.85f, 1, 1)).isEqualTo(2 * plain);
         assertThat(roundMillisAt(0.5f, 0.6f, 0.7f, 0.7f, 0.7f)).isEqualTo(plain);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.02, 24", "0.2, 16", "0.5, 12", "1, 12"})
+    void aStreamsRoundLeavesTimeForItsWork(float busy, long millis) {
+        roundMillisAt(busy, busy, busy);
+
+        assertThat(NANOSECONDS.toMillis(pace.streamingRoundNanos())).isEqualTo(millis);
     }
 
     @Test

@@ -27,6 +27,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.rows.DiskFormat;
 import io.starling.cluster.rows.IdBytes;
+import io.starling.cluster.sequencer.ShortRounds;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -461,6 +462,7 @@ class LedgerTest {
     @Test
     void diskUseLevelsOffAndAnExportUnderLoadIsExact() {
         var cluster = new LedgerCluster(5);
+        cluster.tap = ShortRounds::pass; // The log of so light a load is mostly steps, and must level off in time.
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
         cluster.run(10_000);
         long early = disk.bytes();
@@ -525,6 +527,7 @@ class LedgerTest {
     @Test
     void restartsDoNotMakeTheLogGrow() {
         var cluster = new LedgerCluster(5);
+        cluster.tap = ShortRounds::pass; // The log of so light a load is mostly steps, and must level off in time.
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
         cluster.run(15_000);
         long level = disk.bytes();

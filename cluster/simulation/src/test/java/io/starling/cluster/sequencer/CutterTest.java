@@ -34,6 +34,7 @@ class CutterTest {
     private static final List<String> GATEWAYS = List.of("g", "h");
     private static final List<String> LEDGERS = List.of("x", "y", "z");
     private static final long ROUND_MS = 8;
+    private static final long STREAMING_ROUND_MS = 24;
 
     /** By ledger node and gateway, the newest batch on disk. */
     private final Map<String, Map<Object, Long>> syncedBatches = new HashMap<>();
@@ -48,6 +49,7 @@ class CutterTest {
     private long newestCut;
     private long seq;
     private long longestAckNanos;
+    private boolean shortRounds;
 
     /** The most by which the proof of freshness has lagged at the gateway g. */
     private long longestUnprovedNanos;
@@ -112,7 +114,28 @@ class CutterTest {
                 .hasSizeLessThan(5);
     }
 
+    @Test
+    void aStreamOfWritesGetsLongRoundsAndACallerWhoAwaitsEachReplyShortOnes() {
+        found(1);
+        GATEWAYS.forEach(gateway -> keepWriting(gateway, world.nanos() + millis(3000)));
+        world.runFor(millis(1000));
+        long before = newestCut;
+        world.runFor(millis(50 * STREAMING_ROUND_MS));
+        assertThat(newestCut - before).isBetween(49L, 51L);
+        assertThat(longestAckNanos).isLessThan(millis(STREAMING_ROUND_MS + 5));
+
+        for (long end = world.nanos() + millis(2000); world.nanos() < end; ) {
+            write();
+        }
+        longestAckNanos = 0;
+        for (int i = 0; i < 50; i++) {
+            write();
+        }
+        assertThat(longestAckNanos).isLessThan(usualAckNanos(1));
+    }
+
     private void runBusily(int syncMs) {
+        shortRounds = true;
         LEDGERS.forEach(name -> world.node(name).laneDelay(millis(syncMs), millis(syncMs)));
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
         world.runFor(millis(1000));
@@ -336,7 +359,7 @@ class CutterTest {
             longestUnprovedNanos =
                     Math.max(longestUnprovedNanos, nowNanos - message.getCut().getCoveredNanos());
         }
-        return message;
+        return shortRounds ? ShortRounds.pass(from, to, message) : message;
     }
 
     private void keepWriting(String gateway, long untilNanos) {
