@@ -237,6 +237,7 @@ final class Cutter {
         ClearNotice clear = speakers.plan(state, advice.getSlowStandbysMap(), commit.getClearBuilder(), time, nowNanos)
                 .setPeriodNanos(idleNanos())
                 .build();
+        inflow.setOverdue(clear.getOverdue());
         logs.plan(commit, speakers, clear, time, timetable.roundNanos(), nowNanos);
         long snapshot = downtime.plan(commit, time, advice.getTripNanos());
         Invariant.check(

@@ -21,6 +21,7 @@ final class Inflow {
     private long firstMicros;
 
     private long lastMicros = Long.MAX_VALUE;
+    private boolean overdue;
     private long leastNanos = 1;
     private long nextLeastNanos = 1;
 
@@ -31,9 +32,16 @@ final class Inflow {
         }
     }
 
+    /** While writes are overdue, all senders await replies, and more rounds would only add to the trouble. */
+    void setOverdue(boolean writesAreOverdue) {
+        overdue = writesAreOverdue;
+    }
+
     void onCut(long sinceLastNanos, Advice advice) {
         long spanNanos = MICROSECONDS.toNanos(Math.max(0, firstMicros - lastMicros));
-        spanned.add(Math.min(1, (double) spanNanos / Math.max(1, sinceLastNanos)), sinceLastNanos);
+        if (!overdue) {
+            spanned.add(Math.min(1, (double) spanNanos / Math.max(1, sinceLastNanos)), sinceLastNanos);
+        }
         firstMicros = 0;
         lastMicros = Long.MAX_VALUE;
         leastNanos = nextLeastNanos;

@@ -34,6 +34,14 @@ class InflowTest {
     }
 
     @Test
+    void troubleDoesNotShortenRounds() {
+        roundMillisAfter(round -> List.of(beat(round - 1, 1)));
+        inflow.setOverdue(true);
+
+        assertThat(roundMillisAfter(round -> List.of())).isEqualTo(24);
+    }
+
+    @Test
     void aLargeClustersRoundIsNotShortened() {
         advice = advice(47, 24);
 

@@ -34,7 +34,7 @@ class CutterTest {
     private static final List<String> GATEWAYS = List.of("g", "h");
     private static final List<String> LEDGERS = List.of("x", "y", "z");
     private static final long ROUND_MS = 8;
-    private static final long STREAMING_ROUND_MS = 24;
+    private static final long STREAMING_ROUND_MS = 20;
 
     /** By ledger node and gateway, the newest batch on disk. */
     private final Map<String, Map<Object, Long>> syncedBatches = new HashMap<>();

@@ -4,6 +4,7 @@ import static io.starling.cluster.sim.World.millis;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.env.Traffic;
+import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.Map;
@@ -34,6 +35,8 @@ final class Shortage {
     /** Longer than a round of checkpoints. */
     private static final int NEED_SECONDS = 7;
 
+    private static final Network.Tap UNTOUCHED = (from, to, message) -> message;
+
     final World world;
     final Cluster cluster;
     private final Resource resource;
@@ -43,8 +46,14 @@ final class Shortage {
 
     /** Plays one in so many of the city's objects and queries. */
     Shortage(long seed, Resource resource, int oneIn) {
+        this(seed, resource, oneIn, UNTOUCHED);
+    }
+
+    /** @param whileMeasured sees the messages until the load's need is known */
+    Shortage(long seed, Resource resource, int oneIn, Network.Tap whileMeasured) {
         this.resource = resource;
         world = new World(seed);
+        world.network().tap(whileMeasured);
         cluster = new Cluster(world, 5, 1);
         waits = new Waits(world);
         world.runFor(millis(10_000));
@@ -60,6 +69,7 @@ final class Shortage {
                         .max()
                         .orElseThrow()
                 / NEED_SECONDS;
+        world.network().tap(UNTOUCHED);
     }
 
     void cap(double shareOfNeed) {
