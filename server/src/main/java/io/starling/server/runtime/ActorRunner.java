@@ -8,7 +8,6 @@ import io.starling.cluster.links.Flows;
 import io.starling.cluster.wire.Envelope;
 import io.starling.model.Invariant;
 import io.starling.server.transport.Frame;
-import java.lang.management.ManagementFactory;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +39,7 @@ final class ActorRunner {
 
     private final ThreadPlatform platform;
     private final Queue<Runnable> mail = PlatformDependent.newMpscQueue();
-    private final LongTurns longTurns = new LongTurns(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, System.nanoTime());
+    private final LongTurns longTurns = new LongTurns(new YoungCollections()::count, System.nanoTime());
     private final AtomicLong mailBytes = new AtomicLong();
     private final AtomicBoolean swamped = new AtomicBoolean();
     private Actor actor = (from, message) -> {};
@@ -165,7 +164,7 @@ final class ActorRunner {
         if (mail.isEmpty() && timers.delayNanos(beganNanos) > 0) {
             return;
         }
-        longTurns.beforeTurn();
+        longTurns.beforeTurn(beganNanos);
         workload.begin();
         try {
             turn(beganNanos);

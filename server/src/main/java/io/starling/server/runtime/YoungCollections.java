@@ -22,7 +22,7 @@ final class YoungCollections {
         }
     }
 
-    private long count() {
+    long count() {
         long count = 0;
         for (int i = 0; i < collectors.size(); i++) {
             count += collectors.get(i).getCollectionCount();

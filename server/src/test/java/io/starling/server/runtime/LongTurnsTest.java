@@ -6,29 +6,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class LongTurnsTest {
-    private long cpuNanos;
-    private final LongTurns turns = new LongTurns(() -> cpuNanos, 0);
+    private long collections;
+    private final LongTurns turns = new LongTurns(() -> collections, 0);
 
     @Test
-    void aTurnIsLongByItsOwnWorkAndNotByWaitingForACore() {
-        turn(100, 40, 5);
+    void onlyATurnWithACollectionInItIsExcused() {
+        turnOf10Ms(100, 1);
         assertThat(turns.anySince(0)).isFalse();
 
-        turn(200, 10, 10);
+        turnOf10Ms(110, 0);
+        assertThat(turns.anySince(0)).isTrue();
+
+        collections++;
+        turnOf10Ms(300, 0);
         assertThat(turns.anySince(MILLISECONDS.toNanos(200))).isTrue();
     }
 
     @Test
-    void aVeryLongWaitIsNotExcusedAndCountsForSeconds() {
-        turn(0, 300, 1);
+    void aVeryLongOneIsNotAndCountsForSeconds() {
+        turns.beforeTurn(0);
+        collections += 2;
+        turns.afterTurn(0, MILLISECONDS.toNanos(300));
 
         assertThat(turns.anySince(MILLISECONDS.toNanos(10_000))).isTrue();
         assertThat(turns.anySince(MILLISECONDS.toNanos(10_300))).isFalse();
     }
 
-    private void turn(long fromMillis, long millis, long cpuMillis) {
-        turns.beforeTurn();
-        cpuNanos += MILLISECONDS.toNanos(cpuMillis);
-        turns.afterTurn(MILLISECONDS.toNanos(fromMillis), MILLISECONDS.toNanos(fromMillis + millis));
+    private void turnOf10Ms(long fromMillis, int collectionsInIt) {
+        turns.beforeTurn(MILLISECONDS.toNanos(fromMillis));
+        collections += collectionsInIt;
+        turns.afterTurn(MILLISECONDS.toNanos(fromMillis), MILLISECONDS.toNanos(fromMillis + 10));
     }
 }

@@ -16,8 +16,6 @@ import io.starling.cluster.wire.RegionMessage;
 import io.starling.server.net.HostPort;
 import io.starling.server.runtime.TestNode.Probe;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,13 +77,24 @@ class ThreadPlatformTest {
 
     @Test
     void anActorWithLongTurnsLeavesTheSharedThreadAndReturnsWithItsMessagesInOrder() throws Exception {
+        var collections = new YoungCollections();
+        long collected = collections.count();
         try (var large = new TestNode("test", TestNode.freeName(), null, 4)) {
             Probe host = large.spawn(Address.FIRST_HOST);
             Probe writes = large.spawn(Address.WRITES);
             Probe remote = node.spawn(Address.QUERIES);
             host.keepSending(remote.env.self());
-            CompletableFuture.runAsync(() -> compute(2 * Sharing.LONG_TURN_NANOS), host.env::execute)
-                    .get();
+            // A turn that may have met a collection does not count.
+            for (long before = -1; before != collected; ) {
+                before = collected;
+                CompletableFuture.runAsync(
+                                () -> Uninterruptibles.sleepUninterruptibly(
+                                        Duration.ofNanos(2 * Sharing.LONG_TURN_NANOS)),
+                                host.env::execute)
+                        .get();
+                collected = CompletableFuture.supplyAsync(collections::count, host.env::execute)
+                        .get();
+            }
             awaitThread(host, "host-0");
 
             var release = new CompletableFuture<Void>();
@@ -118,13 +127,6 @@ class ThreadPlatformTest {
                 assertThat(first.next().message()).isEqualTo(answer);
                 assertThat(first.next().message()).isEqualTo(cut);
             }
-        }
-    }
-
-    private static void compute(long nanos) {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        for (long end = threads.getCurrentThreadCpuTime() + nanos; threads.getCurrentThreadCpuTime() < end; ) {
-            Thread.onSpinWait();
         }
     }
 
