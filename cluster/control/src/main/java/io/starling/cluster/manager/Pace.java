@@ -103,7 +103,8 @@ final class Pace {
     /** The length at which a round and its work take as long as {@link #IDLE_STREAMING_MILLIS}, whatever the load. */
     long streamingRoundNanos() {
         double millis = IDLE_STREAMING_MILLIS / (1 + WAIT_PER_HOST_WORK * (1 - usualSpareShare));
-        return MILLISECONDS.toNanos(Math.max(LEAST_STREAMING_MILLIS, STREAMING_STEP_MILLIS * Math.round(millis / STREAMING_STEP_MILLIS)));
+        return MILLISECONDS.toNanos(
+                Math.max(LEAST_STREAMING_MILLIS, STREAMING_STEP_MILLIS * Math.round(millis / STREAMING_STEP_MILLIS)));
     }
 
     /**
