@@ -1,7 +1,6 @@
 package io.starling.roads;
 
 import io.starling.model.BadInput;
-import io.starling.model.MapRules;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 
@@ -17,7 +16,6 @@ final class Inspection {
 
     /** Throws {@link BadInput} unless the file is sound. */
     static Layout check(ByteBuffer file) {
-        MapRules.checkSize(file.limit());
         IntBuffer words = file.asIntBuffer();
         if (words.limit() < Layout.HEAD_WORDS || words.get(Layout.MAGIC) != Layout.MAGIC_WORD) {
             throw new BadInput("this is no map file; `starling maps build` makes one from an OpenStreetMap extract");

@@ -8,14 +8,13 @@ import java.util.Arrays;
  * an object, would triple the misses of the cache.
  */
 final class Labels {
-    private static final int LEAST_SLOTS = 32;
-    private static final int MOST_REUSED_SLOTS = 128;
+    private static final int LEAST_SLOTS = 16;
 
     private Labels() {}
 
-    /** An empty table, which is the old one if that is small. */
-    static long[] empty(long[] old) {
-        if (old.length == 0 || old.length > MOST_REUSED_SLOTS) {
+    /** An empty table, which is the old one unless that was far too large for its arcs. */
+    static long[] empty(long[] old, int oldArcs) {
+        if (old.length == 0 || old.length > 4 * (oldArcs + LEAST_SLOTS)) {
             return new long[LEAST_SLOTS];
         }
         Arrays.fill(old, 0);

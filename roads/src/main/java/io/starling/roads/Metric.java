@@ -13,6 +13,7 @@ public final class Metric {
     /** A tree's last ring may be so thin that its spans must go beyond what its cost covers. */
     private static final double LAST_RING_FACTOR = 1.05;
 
+    private static final double MOST_LEG_METERS = SLACK_FACTOR * 200;
     private static final int MICROS = 1_000_000;
 
     public final RoadMap map;
@@ -21,6 +22,7 @@ public final class Metric {
 
     private final boolean timed;
     private final double metersPerCost;
+    private final double legMetersPerCost;
 
     /** Takes a valid query's {@code road}. */
     public Metric(RoadMap map, Road road) {
@@ -28,6 +30,7 @@ public final class Metric {
         timed = road.getBy() == Road.By.SECONDS;
         most = (int) Math.round(road.getMax() * 1000);
         metersPerCost = reachPerCost(map.quickestPace());
+        legMetersPerCost = reachPerCost(map.profile().legPace);
     }
 
     /** No {@linkplain Spans span} of any rider is above this. */
@@ -45,9 +48,9 @@ public final class Metric {
         return SLACK_METERS + cost * metersPerCost;
     }
 
-    /** About what a few houses cost. */
+    /** About what a short block costs. */
     int step() {
-        return timed ? 2_000 : 15_000;
+        return timed ? 4_000 : 30_000;
     }
 
     long drive(int arc, int mm) {
@@ -62,12 +65,21 @@ public final class Metric {
         return timed ? map.profile().uTurnMs : 0;
     }
 
-    /** An object that gets to a spot on the arc for this cost, from so many millimetres before at most, is no farther from it. */
-    double reachMeters(int arc, int mm, long cost) {
-        double legPerCost = reachPerCost(map.profile().legPace);
-        double drivePerCost = reachPerCost(map.pace(arc));
-        double leg = Math.min(cost * legPerCost, SLACK_FACTOR * 200);
-        return SLACK_METERS + Math.min(cost * Math.max(legPerCost, drivePerCost), SLACK_FACTOR * mm / 1000 + leg);
+    /** The most that an object on the arc, or on its leg to it, covers for each unit of cost. */
+    double metersPerCost(int arc) {
+        return Math.max(legMetersPerCost, reachPerCost(map.pace(arc)));
+    }
+
+    /** An object that gets to a spot for this cost, at that speed and from so many millimetres before at most, is no farther from it. */
+    double reachMeters(double speed, int mm, long cost) {
+        double leg = cost * legMetersPerCost;
+        double whole = SLACK_FACTOR / 1000 * mm + (leg < MOST_LEG_METERS ? leg : MOST_LEG_METERS);
+        return SLACK_METERS + (cost * speed < whole ? cost * speed : whole);
+    }
+
+    /** The same for any cost. */
+    static double reachMeters(int mm) {
+        return SLACK_METERS + (SLACK_FACTOR / 1000 * mm + MOST_LEG_METERS);
     }
 
     private long at(int pace, int mm) {

@@ -30,12 +30,21 @@ public final class RecentSnaps {
         return (long) Long.BYTES * words.length;
     }
 
+    /** Reads the place's entry into the processor's cache, and returns anything. */
+    public long fetch(long place) {
+        return words[entryOf(place)] + words[entryOf(place) + WORDS - 1];
+    }
+
+    private int entryOf(long place) {
+        return WORDS * ((int) HashCommon.mix(place) & mask);
+    }
+
     /** As {@link Snapper#ofObject}. */
     public long ofObject(Snapper snapper, long place, int speedMicros, int headingE7) {
         // An entry that was never written has no such bit.
         long heading =
                 1L << Integer.SIZE | Integer.toUnsignedLong(Snapper.heading(snapper.map, speedMicros, headingE7));
-        int at = WORDS * ((int) HashCommon.mix(place) & mask);
+        int at = entryOf(place);
         long snap = words[at];
         long mixed = HashCommon.murmurHash3(snap);
         if ((words[at + 1] ^ mixed) == place && (words[at + 2] ^ mixed) == heading) {

@@ -1,28 +1,30 @@
 package io.starling.roads;
 
+import io.starling.model.MapRules;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.starling.model.BadInput;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.util.HexFormat;
 
 /** The bytes of a map's file, read in place. They must never change, so any thread may use it. */
 public final class RoadMap {
-    final Layout layout;
-    final IntBuffer words;
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private final ByteBuffer file;
+    final Layout layout;
+
+    private final byte[] file;
     private final long hash;
     private final Profile profile;
     private final int quickestPace;
 
     @SuppressWarnings("EnumOrdinal") // Files hold it.
     private RoadMap(ByteBuffer file, Layout layout) {
-        this.file = file;
+        this.file = file.array();
         this.layout = layout;
-        words = file.asIntBuffer();
         hash = file.getLong(Layout.HASH * Integer.BYTES);
-        profile = Profile.values()[words.get(Layout.PROFILE)];
+        profile = Profile.values()[word(Layout.PROFILE)];
         int least = profile.legPace;
         for (int arc = 0; arc < 2 * layout.edges(); arc++) {
             least = pace(arc) == 0 ? least : Math.min(least, pace(arc));
@@ -30,9 +32,13 @@ public final class RoadMap {
         quickestPace = least;
     }
 
-    /** Reads the whole file once. Throws {@link BadInput} unless it is sound. */
+    /** Keeps the buffer's array if that is the whole file, and else a copy. Throws {@link BadInput} unless it is sound. */
     public static RoadMap open(ByteBuffer bytes) {
-        ByteBuffer file = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);
+        MapRules.checkSize(bytes.remaining());
+        ByteBuffer file = bytes.hasArray() && bytes.array().length == bytes.remaining()
+                ? ByteBuffer.wrap(bytes.array())
+                : ByteBuffer.allocate(bytes.remaining()).put(bytes.slice()).flip();
+        file.order(ByteOrder.LITTLE_ENDIAN);
         return new RoadMap(file, Inspection.check(file));
     }
 
@@ -61,7 +67,11 @@ public final class RoadMap {
     }
 
     public ByteBuffer file() {
-        return file.asReadOnlyBuffer();
+        return ByteBuffer.wrap(file).asReadOnlyBuffer();
+    }
+
+    int word(int at) {
+        return (int) WORDS.get(file, at * Integer.BYTES);
     }
 
     /** Nothing on the map takes fewer microseconds for a metre. */
@@ -71,44 +81,44 @@ public final class RoadMap {
 
     /** The microseconds for each metre, or 0 if the arc is closed. */
     int pace(int arc) {
-        return words.get(layout.edge(arc >> 1) + Layout.EDGE_PACES + (arc & 1));
+        return word(layout.edge(arc >> 1) + Layout.EDGE_PACES + (arc & 1));
     }
 
     int mm(int arc) {
-        return words.get(layout.edge(arc >> 1) + Layout.EDGE_MM);
+        return word(layout.edge(arc >> 1) + Layout.EDGE_MM);
     }
 
     int endLonE7(int arc) {
-        return words.get(layout.edge(arc >> 1) + Layout.EDGE_ENDS + 2 * (arc & 1));
+        return word(layout.edge(arc >> 1) + Layout.EDGE_ENDS + 2 * (arc & 1));
     }
 
     int endLatE7(int arc) {
-        return words.get(layout.edge(arc >> 1) + Layout.EDGE_ENDS + 2 * (arc & 1) + 1);
+        return word(layout.edge(arc >> 1) + Layout.EDGE_ENDS + 2 * (arc & 1) + 1);
     }
 
     int edgeOf(int segment) {
-        return words.get(layout.segment(segment) + Layout.SEGMENT_EDGE);
+        return word(layout.segment(segment) + Layout.SEGMENT_EDGE);
     }
 
     boolean letsStop(int edge) {
-        return words.get(layout.edge(edge) + Layout.EDGE_STOPS) != 0;
+        return word(layout.edge(edge) + Layout.EDGE_STOPS) != 0;
     }
 
     /** The turns into the arc are numbered from this, up to the next arc's. */
     int firstTurn(int arc) {
-        return words.get(layout.firstTurn(arc));
+        return word(layout.firstTurn(arc));
     }
 
     int arcBefore(int turn) {
-        return words.get(layout.turn(turn));
+        return word(layout.turn(turn));
     }
 
     /** Where the cell's row is, or else that of a free slot. */
     int cell(int column, int row) {
         for (int slot = layout.homeSlot(column, row); ; slot = (slot + 1) & (layout.slots() - 1)) {
             int at = layout.cell(slot);
-            if (words.get(at + Layout.CELL_FIRST) == words.get(at + Layout.CELL_END)
-                    || (words.get(at + Layout.CELL_COLUMN) == column && words.get(at + Layout.CELL_ROW) == row)) {
+            if (word(at + Layout.CELL_FIRST) == word(at + Layout.CELL_END)
+                    || (word(at + Layout.CELL_COLUMN) == column && word(at + Layout.CELL_ROW) == row)) {
                 return at;
             }
         }

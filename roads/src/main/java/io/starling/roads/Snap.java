@@ -39,8 +39,8 @@ public final class Snap {
     static int mmAlong(long snap, int arc, RoadMap map) {
         int at = map.layout.segment(segment(snap));
         long share = (snap & ((1L << SEGMENT_SHIFT) - 1)) >> SHARE_SHIFT;
-        int mm = map.words.get(at + Layout.SEGMENT_START_MM)
-                + (int) ((map.words.get(at + Layout.SEGMENT_MM) * share) >> SHARE_BITS);
+        int mm = map.word(at + Layout.SEGMENT_START_MM)
+                + (int) ((map.word(at + Layout.SEGMENT_MM) * share) >> SHARE_BITS);
         return (arc & 1) == 0 ? mm : map.mm(arc) - mm;
     }
 }

@@ -4,7 +4,6 @@ import io.starling.model.ObjectState;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.IntBuffer;
 
 /**
  * Finds where places join a map's roads, for one thread. It measures in the plane that touches the place, in whole units of
@@ -24,7 +23,6 @@ public final class Snapper {
 
     public final RoadMap map;
 
-    private final IntBuffer words;
 
     // The place, and the way that it is heading, which is zero if that does not count.
     private int lonE7;
@@ -60,7 +58,6 @@ public final class Snapper {
 
     public Snapper(RoadMap map) {
         this.map = map;
-        words = map.words;
     }
 
     /** A report's heading if that counts, and else {@link ObjectState#NO_HEADING}. */
@@ -118,13 +115,15 @@ public final class Snapper {
     }
 
     private void readCells(int readE7, int reachE7) {
-        for (int column = column(-1, reachE7), lastColumn = column(1, reachE7); column <= lastColumn; column++) {
-            boolean begun = readE7 >= 0 && column >= column(-1, readE7) && column <= column(1, readE7);
+        long across = across(reachE7);
+        long readAcross = readE7 < 0 ? 0 : across(readE7);
+        for (int column = column(-across); column <= column(across); column++) {
+            boolean begun = readE7 >= 0 && column >= column(-readAcross) && column <= column(readAcross);
             for (int row = row(-1, reachE7); row <= row(1, reachE7); row++) {
                 if (!begun || row < row(-1, readE7) || row > row(1, readE7)) {
                     int cell = map.cell(column, row);
-                    for (int i = words.get(cell + Layout.CELL_FIRST); i < words.get(cell + Layout.CELL_END); i++) {
-                        measure(words.get(map.layout.listing(i)));
+                    for (int i = map.word(cell + Layout.CELL_FIRST), end = map.word(cell + Layout.CELL_END); i < end; i++) {
+                        measure(map.word(map.layout.listing(i)));
                     }
                 }
             }
@@ -132,8 +131,12 @@ public final class Snapper {
     }
 
     /** The few units more cover all roundings. */
-    private int column(int side, int reachE7) {
-        return (int) ((lonE7 + side * (((reachE7 + 4L) << COS_BITS) / cos + 1)) >> Layout.CELL_SHIFT);
+    private long across(int reachE7) {
+        return ((reachE7 + 4L) << COS_BITS) / cos + 1;
+    }
+
+    private int column(long eastE7) {
+        return (int) ((lonE7 + eastE7) >> Layout.CELL_SHIFT);
     }
 
     private int row(int side, int reachE7) {
@@ -142,10 +145,10 @@ public final class Snapper {
 
     private void measure(int segment) {
         int at = map.layout.segment(segment);
-        long x = eastOf(words.get(at + Layout.SEGMENT_FROM));
-        long y = (long) words.get(at + Layout.SEGMENT_FROM + 1) - latE7;
-        long dx = eastOf(words.get(at + Layout.SEGMENT_TO)) - x;
-        long dy = (long) words.get(at + Layout.SEGMENT_TO + 1) - latE7 - y;
+        long x = eastOf(map.word(at + Layout.SEGMENT_FROM));
+        long y = (long) map.word(at + Layout.SEGMENT_FROM + 1) - latE7;
+        long dx = eastOf(map.word(at + Layout.SEGMENT_TO)) - x;
+        long dy = (long) map.word(at + Layout.SEGMENT_TO + 1) - latE7 - y;
         long most = Math.min((long) LIMIT_E7 * LIMIT_E7, (east | north) == 0 ? nearest.square : suited.square);
         long gapX = Math.max(0, Math.max(Math.min(x, x + dx), -Math.max(x, x + dx)));
         long gapY = Math.max(0, Math.max(Math.min(y, y + dy), -Math.max(y, y + dy)));
@@ -161,7 +164,7 @@ public final class Snapper {
         if (square > most) {
             return;
         }
-        int edge = words.get(at + Layout.SEGMENT_EDGE);
+        int edge = map.word(at + Layout.SEGMENT_EDGE);
         int open = (map.pace(2 * edge) == 0 ? 0 : Snap.FORWARD) | (map.pace(2 * edge + 1) == 0 ? 0 : Snap.BACKWARD);
         long snap = Snap.of(segment, (int) share, root(square), 0);
         if (rider && !map.letsStop(edge)) {

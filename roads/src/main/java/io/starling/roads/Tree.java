@@ -1,5 +1,6 @@
 package io.starling.roads;
 
+import java.util.Arrays;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -15,21 +16,24 @@ import it.unimi.dsi.fastutil.longs.LongHeaps;
 public final class Tree {
     private static final double GROWTH = 1.2;
 
-    /** The spans of a ring's costs lie between its radius and this share more. */
-    private static final double SPREAD = 1.0 / 64;
+    /** Spans rise by at least this share in each ring, so that few are equal as floats. */
+    private static final double LEAST_RISE = 1.0 / 256;
 
-    /** Keeps the spans of two rings apart, also as floats. */
-    private static final double LEAST_WIDENING = 1 + SPREAD + 1e-6;
+    // A ring's words: its bound with that cost's span, and the floats of its speed and its radius.
+    private static final int RING_WORDS = 2;
 
+    private static final int WORDS_PER_LINE = 8;
+    private static final int MOST_FETCHED_WORDS = 32;
     private static final int BYTES = 200;
     private static final int LEAST_WORDS = 8;
-    private static final int MOST_REUSED_WORDS = 64;
 
     private final Metric metric;
     private final RoadMap map;
     private int lonE7;
     private int latE7;
-    private double cosLat;
+    /** No degree of longitude within reach is wider. */
+    private double metersPerLonE7;
+
     private long[] stops = LongArrays.EMPTY_ARRAY;
     /** Has the bit for the number of each stop's edge, which spares most objects a look at the stops. */
     private long stopEdges;
@@ -47,8 +51,8 @@ public final class Tree {
 
     private int fringeCount;
 
-    /** The bound and the radius of each that is complete. */
-    private long[] rings = LongArrays.EMPTY_ARRAY;
+    /** Before the first stands an empty one, which ends with the rider's own leg. */
+    private long[] rings = new long[LEAST_WORDS];
 
     private int ringCount;
     private int known;
@@ -56,6 +60,8 @@ public final class Tree {
     // Of the ring that is growing.
     private int bound;
     private double radiusMeters;
+    /** The most metres for each unit of cost, on the arcs that lead out of the last ring. */
+    private double speed;
 
     public Tree(Metric metric, Snapper snapper, int lonE7, int latE7) {
         this.metric = metric;
@@ -67,18 +73,24 @@ public final class Tree {
     public void replant(Snapper snapper, int toLonE7, int toLatE7) {
         lonE7 = toLonE7;
         latE7 = toLatE7;
-        cosLat = Trig.cos(latE7);
-        labels = Labels.empty(labels);
-        waiting = reused(waiting);
-        fringe = reused(fringe);
+        double nearestLatE7 = Math.max(0, Math.abs(latE7) - metric.mostSpan() / Sphere.METERS_PER_E7);
+        metersPerLonE7 = Sphere.METERS_PER_E7 * Trig.cos(nearestLatE7);
+        long[] old = labels;
+        labels = Labels.empty(old, arcs);
+        if (labels.length < old.length) {
+            waiting = LongArrays.EMPTY_ARRAY;
+            fringe = LongArrays.EMPTY_ARRAY;
+        }
         arcs = 0;
         waitingCount = 0;
         fringeCount = 0;
         ringCount = 0;
         known = -1;
         bound = -1;
-        radiusMeters = 1;
         stops = snapper.ofRider(lonE7, latE7, stops);
+        int leg = stops.length == 0 ? metric.most : (int) Math.min(metric.most, metric.leg(stops[0]));
+        radiusMeters = Math.min(metric.farthestMeters(leg), 1 + (stops.length == 0 ? 0 : Snap.legMm(stops[0]) / 990.0));
+        rings[0] = withMeters(leg - 1, radiusMeters);
         stopEdges = 0;
         for (long stop : stops) {
             stopEdges |= 1L << map.edgeOf(Snap.segment(stop));
@@ -98,12 +110,7 @@ public final class Tree {
 
     /** The highest cost in the ring. */
     public int bound(int ring) {
-        return (int) rings[ring];
-    }
-
-    /** No object that costs at most the ring's bound is farther from the rider, by the great circle. */
-    public double radiusMeters(int ring) {
-        return metersOf(rings[ring]);
+        return (int) rings[RING_WORDS * (ring + 1)];
     }
 
     /** Costs up to this are known. */
@@ -111,14 +118,25 @@ public final class Tree {
         return known;
     }
 
-    /** Takes a cost that is known. */
+    /**
+     * Takes a cost that is known. An object of that cost is within its ring's radius. It also gets into the ring before at no more
+     * than the ring's speed, which bounds the cheaper ones more tightly.
+     */
     public double span(int cost) {
         int ring = ringCount - 1;
         while (ring > 0 && bound(ring - 1) >= cost) {
             ring--;
         }
-        int below = ring == 0 ? -1 : bound(ring - 1);
-        return Spans.of(radiusMeters(ring) * (1 + SPREAD * (cost - below) / (bound(ring) - below)), cost);
+        return Spans.of(meters(ring, cost), cost);
+    }
+
+    private double meters(int ring, int cost) {
+        long inner = rings[RING_WORDS * ring];
+        long shape = rings[RING_WORDS * (ring + 1) + 1];
+        double from = metersOf(inner);
+        double beyond = Math.max(0, cost - (int) inner);
+        double reached = from + beyond * Float.intBitsToFloat((int) shape);
+        return (reached < metersOf(shape) ? reached : metersOf(shape)) + LEAST_RISE * from * beyond / (bound(ring) - (int) inner);
     }
 
     /** Whether it knows the cost of every object whose span is at most this. */
@@ -147,7 +165,7 @@ public final class Tree {
             int label = (int) (next >> Integer.SIZE);
             if (label == Labels.cost(labels, arc)) {
                 relax(arc, label + metric.drive(arc, map.mm(arc)));
-                long end = withMeters(arc, Sphere.meters(lonE7, latE7, cosLat, map.endLonE7(arc), map.endLatE7(arc)));
+                long end = withMeters(arc, metersToEnd(arc));
                 if (widen(end, label)) {
                     if (fringeCount == fringe.length) {
                         fringe = LongArrays.grow(fringe, Math.max(LEAST_WORDS, fringeCount + 1));
@@ -156,13 +174,18 @@ public final class Tree {
                 }
             }
         }
-        double least = ringCount == 0 ? 0 : LEAST_WIDENING * radiusMeters(ringCount - 1);
-        if (ringCount == rings.length) {
-            rings = LongArrays.grow(rings, Math.max(LEAST_WORDS, ringCount + 1));
-        }
-        rings[ringCount++] = withMeters(bound, Math.max(least, Math.min(radiusMeters, metric.farthestMeters(bound))));
+        endRing();
         known = bound;
         return worked;
+    }
+
+    /** Reads what {@link #cost} and {@link #span} will need of a small tree into the processor's cache, and returns anything. */
+    public long fetch() {
+        long sum = stops.length + rings[0] + rings[RING_WORDS * ringCount];
+        for (int at = 0; at < labels.length && labels.length <= MOST_FETCHED_WORDS; at += WORDS_PER_LINE) {
+            sum += labels[at];
+        }
+        return sum + labels[labels.length - 1];
     }
 
     /** The cost of an object's {@link Snap}, or {@link Metric#FAR} if that is above what is {@link #known}. */
@@ -195,16 +218,15 @@ public final class Tree {
         return least;
     }
 
-    /** The first ring begins where the rider's own leg ends, since nothing costs less. */
     private int beginRing() {
-        long leg = stops.length == 0 ? metric.most : metric.leg(stops[0]);
+        int leg = bound(-1) + 1;
         bound = (int) Math.min(metric.most, leg + GROWTH * Math.max(0, bound - leg) + metric.step());
+        speed = 0;
         for (long stop : stops) {
             for (int way = 0; way < 2; way++) {
                 int arc = arcOf(stop, way);
-                if (Snap.goes(stop, way) && leg <= bound) {
-                    double beyond = metric.reachMeters(arc, Snap.mmAlong(stop, arc, map), bound - leg);
-                    radiusMeters = Math.max(radiusMeters, Snap.legMm(stop) / 990.0 + beyond);
+                if (Snap.goes(stop, way)) {
+                    widen(arc, Snap.legMm(stop) / 990.0, Snap.mmAlong(stop, arc, map), leg);
                 }
             }
         }
@@ -218,12 +240,47 @@ public final class Tree {
         return worked;
     }
 
-    /** Makes the radius hold the arc's objects, and returns whether those of a later ring may be farther. */
+    private void endRing() {
+        int at = RING_WORDS * (ringCount + 1);
+        if (at == rings.length) {
+            rings = Arrays.copyOf(rings, 2 * at);
+        }
+        double radius = Math.max(innerMeters(), Math.min(radiusMeters, metric.farthestMeters(bound)));
+        rings[at] = bound;
+        rings[at + 1] = withMeters(Float.floatToRawIntBits(Math.nextUp((float) speed)), radius);
+        rings[at] = withMeters(bound, meters(ringCount, bound));
+        ringCount++;
+    }
+
+    /** How far the rings reach that are complete. */
+    private double innerMeters() {
+        return metersOf(rings[RING_WORDS * ringCount]);
+    }
+
     private boolean widen(long end, int label) {
-        int arc = (int) end;
-        double beyond = metric.reachMeters(arc, map.mm(arc), bound - label);
-        radiusMeters = Math.max(radiusMeters, metersOf(end) + beyond);
-        return beyond < metric.reachMeters(arc, map.mm(arc), Metric.FAR);
+        return widen((int) end, metersOf(end), map.mm((int) end), label);
+    }
+
+    /**
+     * Makes the ring hold the objects on so much of an arc, before a spot that is so far and so dear. Returns whether those of a
+     * later ring may be farther.
+     */
+    private boolean widen(int arc, double spotMeters, int mm, int label) {
+        if (spotMeters + Metric.reachMeters(mm) <= innerMeters()) {
+            return false;
+        }
+        double own = metric.metersPerCost(arc);
+        double beyond = metric.reachMeters(own, mm, bound - label);
+        speed = own > speed ? own : speed;
+        radiusMeters = spotMeters + beyond > radiusMeters ? spotMeters + beyond : radiusMeters;
+        return beyond < Metric.reachMeters(mm);
+    }
+
+    /** At least the great circle. No map crosses the 180th meridian. */
+    private double metersToEnd(int arc) {
+        double east = ((long) map.endLonE7(arc) - lonE7) * metersPerLonE7;
+        double north = ((long) map.endLatE7(arc) - latE7) * Sphere.METERS_PER_E7;
+        return Math.sqrt(east * east + north * north);
     }
 
     /** Takes the cost from the beginning of the arc. */
@@ -262,14 +319,10 @@ public final class Tree {
 
     /** Packs a number with a distance, which it rounds up. */
     private static long withMeters(int number, double meters) {
-        return (long) Float.floatToRawIntBits(Math.nextUp((float) meters)) << Integer.SIZE | number;
+        return (long) Float.floatToRawIntBits(Math.nextUp((float) meters)) << Integer.SIZE | Integer.toUnsignedLong(number);
     }
 
     private static double metersOf(long packed) {
         return Float.intBitsToFloat((int) (packed >>> Integer.SIZE));
-    }
-
-    private static long[] reused(long[] old) {
-        return old.length > MOST_REUSED_WORDS ? LongArrays.EMPTY_ARRAY : old;
     }
 }

@@ -39,7 +39,7 @@ class TreeTest {
             }
             assertThat(tree.span(metric.most)).isLessThan(metric.mostSpan());
             for (int ring = 0; ring + 1 < tree.rings(); ring++) {
-                assertThat((float) tree.span(tree.bound(ring))).isLessThan((float) tree.span(tree.bound(ring) + 1));
+                assertThat(tree.span(tree.bound(ring))).isLessThan(tree.span(tree.bound(ring) + 1));
             }
             assertThat(snapper.ofRider(Place.lon(rider), Place.lat(rider)).length == 0)
                     .isEqualTo(oracle.isOffRoad(rider));
@@ -58,7 +58,7 @@ class TreeTest {
                     reached++;
                     double meters =
                             Sphere.meters(Place.lon(rider), Place.lat(rider), Place.lon(place), Place.lat(place));
-                    assertThat(meters).isLessThan(tree.span(cost)).isLessThan(tree.radiusMeters(ringOf(tree, cost)));
+                    assertThat(meters).isLessThan(tree.span(cost));
                     assertThat(meters).isLessThan(backwards.reachMeters());
                     assertThat(Spans.cost(tree.span(cost))).isEqualTo(cost);
                     assertThat(tree.span(cost)).isGreaterThan(cost == 0 ? Spans.LEAST : tree.span(cost - 1));
@@ -68,11 +68,4 @@ class TreeTest {
         assertThat(reached).isGreaterThan(500);
     }
 
-    private static int ringOf(Tree tree, int cost) {
-        int ring = 0;
-        while (tree.bound(ring) < cost) {
-            ring++;
-        }
-        return ring;
-    }
 }

@@ -24,6 +24,9 @@ final class QuerySchedule {
     QuerySchedule(City city, List<Region> regions) {
         this.city = city;
         this.regions = regions;
+        if (city.traits().byRoad) {
+            regions.forEach(region -> region.map = city.maps().edition(0).streets().map);
+        }
         seats = city.seats();
         seated = new Watch[seats.count()];
         occupants = new int[seats.count()];

@@ -1,5 +1,7 @@
 package io.starling.benchmarks.index;
 
+import org.jspecify.annotations.Nullable;
+import io.starling.roads.RoadMap;
 import com.sun.management.ThreadMXBean;
 import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
@@ -23,6 +25,9 @@ final class Region implements PartialSink {
     final Helping helping = new Helping(this);
     final LongAdder changes = new LongAdder();
     final LongAdder bytes = new LongAdder();
+
+    /** That of all queries by road. */
+    @Nullable RoadMap map;
 
     Playback.Tap tap = new Playback.Tap() {};
 

@@ -1,5 +1,8 @@
 package io.starling.benchmarks.index;
 
+import io.starling.api.v1.Query;
+import io.starling.roads.Metric;
+import io.starling.roads.RoadMap;
 import io.starling.bench.city.Questions.Question;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
@@ -22,7 +25,8 @@ final class Watch {
     }
 
     /** Starts it, or replaces its query. A nearest query keeps its reach, and its parts move. */
-    void ask(Question next) {
+    void ask(Question asked) {
+        Question next = withSpan(asked);
         question = next;
         if (next.query().hasNearest()) {
             widening.add(this);
@@ -77,6 +81,17 @@ final class Watch {
         if (question != null) {
             place(question);
         }
+    }
+
+    /** A gateway gives a query by road its limit in metres. */
+    private Question withSpan(Question asked) {
+        RoadMap map = regions.get(0).map;
+        if (map == null || !asked.query().getNearest().hasRoad()) {
+            return asked;
+        }
+        Query.Builder query = asked.query().toBuilder();
+        query.getNearestBuilder().setMaxMeters(new Metric(map, query.getNearest().getRoad()).mostSpan());
+        return new Question(query.build(), asked.moves(), asked.group());
     }
 
     private void place(Question asked) {

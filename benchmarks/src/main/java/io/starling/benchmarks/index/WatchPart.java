@@ -49,6 +49,8 @@ final class WatchPart {
         } else if (piece != null) {
             handle = index.watch(query, piece, moves, tag);
             index.startFrom(handle, since);
+        } else if (region.map != null && query.getNearest().hasRoad()) {
+            handle = index.watch(query, region.map, reachMeters, tag);
         } else {
             handle = index.watch(query, reachMeters, moves, tag);
         }

@@ -173,8 +173,7 @@ final class Ranking implements ChangeWriter.Ruler {
         double latE7 = Place.lat(place);
         if (heedsMotion(row)) {
             if (isByRoad(row)) {
-                RoadRuler ruler = ruler(row);
-                return ruler.meters(snapperFor(ruler), place, motion);
+                return span(row, place, motion);
             }
             Motion.project(place, motion, Double.longBitsToDouble(words[row + SECONDS]), projection);
             lonE7 = projection.lonE7();
@@ -255,6 +254,17 @@ final class Ranking implements ChangeWriter.Ruler {
         setGuard(row, Float.intBitsToFloat(Packed.high(rows.words[end(row) - 1])));
     }
 
+    /** It is infinite for an object that is too far to be a candidate, since no span is below the great circle. */
+    private double span(int row, long place, long motion) {
+        long centre = centre(row);
+        double cosLat = Double.longBitsToDouble(rows.words[row + COS_LAT]);
+        if (Sphere.meters(Place.lon(centre), Place.lat(centre), cosLat, Place.lon(place), Place.lat(place)) > reachMeters(row)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        RoadRuler ruler = ruler(row);
+        return ruler.meters(snapperFor(ruler), place, motion);
+    }
+
     /** For the thread that has this ranking. */
     Snapper snapperFor(RoadRuler ruler) {
         Snapper last = snapper.get();
@@ -265,7 +275,7 @@ final class Ranking implements ChangeWriter.Ruler {
         return last;
     }
 
-    private RoadRuler ruler(int row) {
+    RoadRuler ruler(int row) {
         return Objects.requireNonNull(((NearestQuery) queryAt.apply(row)).road);
     }
 

@@ -17,6 +17,8 @@ final class RoadRuler {
     /** A tree with so many is large: for the room, and for the order of the searches. */
     static final int USUAL_ARCS = 256;
 
+    static final int FETCH_STEPS = 3;
+
     final Metric metric;
 
     /** No candidate is farther than this by the great circle, and no object that is can become one. */
@@ -39,9 +41,6 @@ final class RoadRuler {
     }
 
     void aim(long place) {
-        if (place != centre && isLarge()) {
-            forget();
-        }
         planted &= place == centre;
         centre = place;
     }
@@ -71,6 +70,18 @@ final class RoadRuler {
 
     long snap(Snapper snapper, long place, long motion) {
         return users.snaps.ofObject(snapper, place, Motion.speedMicros(motion), Motion.headingE7(motion));
+    }
+
+    /** Reads one step further on the way to an object's cost, and returns anything. */
+    long fetch(int step, long place) {
+        if (step == 0) {
+            return centre;
+        }
+        return tree == null ? 0 : step == 1 ? tree.known() + fetchSnap(place) : tree.fetch();
+    }
+
+    long fetchSnap(long place) {
+        return users.snaps.fetch(place);
     }
 
     /** It is infinite for an object that the tree does not reach. */

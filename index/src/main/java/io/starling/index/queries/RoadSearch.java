@@ -1,5 +1,7 @@
 package io.starling.index.queries;
 
+import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
@@ -39,6 +41,7 @@ final class RoadSearch {
     // The matches that have been read, may be on the roads, and lie in no ring so far.
     private final IntArrayList slots = new IntArrayList(0);
     private final LongArrayList snaps = new LongArrayList(0);
+    private final FloatArrayList meters = new FloatArrayList(0);
 
     private boolean hasBetterPlan;
     private int lastSlot;
@@ -67,6 +70,8 @@ final class RoadSearch {
         ruler.fellShort = false;
         slots.clear();
         snaps.clear();
+        meters.clear();
+        meters.trim(KEPT);
         slots.trim(KEPT);
         snaps.trim(KEPT);
         read.clear();
@@ -89,10 +94,11 @@ final class RoadSearch {
                 steps += arcs;
                 settlement.budget.spend((long) ARC_NANOS * arcs);
             }
-            double radius = Centre.chord(tree.radiusMeters(ring));
-            while (leaves.mayHaveMoreWithin(radius) && readLeaf(query)) {}
-            rank(query, ruler, tree, ring);
             double span = tree.span(tree.bound(ring));
+            rank(query, ruler, tree, ring, span, 0);
+            for (int before = slots.size(); leaves.mayHaveMoreWithin(Centre.chord(Math.min(span, ranking.reachMeters(query.row)))) && readLeaf(query); before = slots.size()) {
+                rank(query, ruler, tree, ring, span, before);
+            }
             boolean last = tree.bound(ring) == ruler.metric.most;
             // Spare candidates save later searches, but are not worth a large tree.
             int enough = ruler.isLarge() ? query.k : query.wanted;
@@ -100,7 +106,7 @@ final class RoadSearch {
                 if (ranking.guard(query.row) == Ranking.SEES_ALL && !last) {
                     ranking.setKnownMeters(query.row, span);
                 }
-                ruler.radiusMeters = tree.radiusMeters(ring);
+                ruler.radiusMeters = span;
                 break;
             }
         }
@@ -118,6 +124,7 @@ final class RoadSearch {
                     return true;
                 }
                 slots.popInt();
+                meters.popFloat();
             }
         }
         return false;
@@ -130,6 +137,7 @@ final class RoadSearch {
         }
         read.clear();
         cells.collect(leaves.leaf(), read);
+        fleet.table.fetch(read.elements(), read.size());
         settlement.budget.spend((long) Settlement.OBJECT_NANOS * read.size());
         int mismatches = 0;
         int mismatchedSet = 0;
@@ -142,30 +150,38 @@ final class RoadSearch {
             } else if (settlement.screening.admits(query, slot)) {
                 slots.add(slot);
                 snaps.add(UNSNAPPED);
+                meters.add(Math.nextDown((float) query.metersTo(fleet.table.place(slot))));
             }
         }
         hasBetterPlan = mismatches > 0 && errands.onMismatches(query, mismatchedSet, mismatches);
         return !hasBetterPlan;
     }
 
-    /** Offers the ranking those that lie in the ring. No object beyond its radius needs a snap yet. */
-    private void rank(NearestQuery query, RoadRuler ruler, Tree tree, int ring) {
-        settlement.budget.spend((long) COST_NANOS * slots.size());
-        int left = 0;
-        for (int i = 0; i < slots.size(); i++) {
+    /** Offers the ranking those from this position on that lie in the ring. No object beyond its span needs a snap yet. */
+    private void rank(NearestQuery query, RoadRuler ruler, Tree tree, int ring, double span, int from) {
+        settlement.budget.spend((long) COST_NANOS * (slots.size() - from));
+        long fetched = 0;
+        for (int i = from; i < slots.size(); i++) {
+            if (snaps.getLong(i) == UNSNAPPED && meters.getFloat(i) <= span) {
+                fetched += ruler.fetchSnap(fleet.table.place(slots.getInt(i)));
+            }
+        }
+        Prefetch.keep(fetched);
+        int left = from;
+        for (int i = from; i < slots.size(); i++) {
             int slot = slots.getInt(i);
             long snap = snaps.getLong(i);
-            if (snap == UNSNAPPED
-                    && query.metersTo(fleet.table.place(slot))
-                            <= Math.min(tree.radiusMeters(ring), ranking.reachMeters(query.row))) {
-                snap = snap(slot, ruler);
+            if (meters.getFloat(i) > ranking.reachMeters(query.row)) {
+                continue;
             }
+            snap = snap == UNSNAPPED && meters.getFloat(i) <= span ? snap(slot, ruler) : snap;
             if (snap == Snap.NONE) {
                 continue;
             }
             int cost = snap == UNSNAPPED ? Metric.FAR : tree.cost(snap);
             if (cost > tree.bound(ring)) {
                 slots.set(left, slot);
+                meters.set(left, meters.getFloat(i));
                 snaps.set(left++, snap);
             } else if (!query.hasOverlappingGrids() || ranking.find(query.row, slot) == Ranking.NONE) {
                 ranking.offer(query.row, slot, tree.span(cost), query.wanted);
@@ -173,6 +189,7 @@ final class RoadSearch {
         }
         slots.size(left);
         snaps.size(left);
+        meters.size(left);
     }
 
     /** The objects of a pile mostly have one snap. */

@@ -63,6 +63,9 @@ final class Turns {
         fetchCandidates(count);
         fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
         fetchExclusions(hits, from, count);
+        if (table.byRoad > 0) {
+            fetchTrees(hits, from, count);
+        }
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
             endTurn(batchRows[i], nearest.follow(batchRows[i], hits.awake(from + i), hits), before, sink);
@@ -110,6 +113,26 @@ final class Turns {
         }
         Prefetch.keep(sum);
         settlement.fleet.ids.fetch(lines.elements(), lines.size());
+    }
+
+    /** With them come the snaps of the first objects that will be measured. Each pass follows one reference. */
+    private void fetchTrees(Hits hits, int from, int count) {
+        long sum = 0;
+        lines.clear();
+        for (int i = 0; i < count; i++) {
+            if (table.ranking.isByRoad(batchRows[i]) && hits.peek(hits.awake(from + i)) != Hits.END) {
+                sum += table.at(batchRows[i]).ticket;
+                lines.add(i);
+            }
+        }
+        for (int step = 0; step < RoadRuler.FETCH_STEPS; step++) {
+            for (int line = 0; line < lines.size(); line++) {
+                int i = lines.getInt(line);
+                long place = settlement.fleet.log.place(hits.change(hits.peek(hits.awake(from + i))));
+                sum += table.ranking.ruler(batchRows[i]).fetch(step, place);
+            }
+        }
+        Prefetch.keep(sum);
     }
 
     /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */
