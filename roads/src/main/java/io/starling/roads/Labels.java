@@ -1,55 +1,39 @@
 package io.starling.roads;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
 
-/**
- * An open hash table of costs by arc, in a bare array. Most trees are tiny and cold, so a library's map, with its two arrays behind
- * an object, would triple the misses of the cache.
- */
+/** An open hash table of costs by arc, in a part of a bare array, so that a {@link Chart} can lie in a few lines of the cache. */
 final class Labels {
-    private static final int LEAST_SLOTS = 16;
-
     private Labels() {}
 
-    /** An empty table, which is the old one unless that was far too large for its arcs. */
-    static long[] empty(long[] old, int oldArcs) {
-        if (old.length == 0 || old.length > 4 * (oldArcs + LEAST_SLOTS)) {
-            return new long[LEAST_SLOTS];
+    /** The arc's word, or a free one. The table begins there, and has one word more than the mask. */
+    static int find(long[] words, int start, int mask, int arc) {
+        int slot = HashCommon.mix(arc) & mask;
+        while (words[start + slot] != 0 && arcOf(words[start + slot]) != arc) {
+            slot = (slot + 1) & mask;
         }
-        Arrays.fill(old, 0);
-        return old;
+        return start + slot;
     }
 
-    /** The arc's slot, or a free one. */
-    static int find(long[] table, int arc) {
-        int slot = HashCommon.mix(arc) & (table.length - 1);
-        while (table[slot] != 0 && (int) table[slot] != arc + 1) {
-            slot = (slot + 1) & (table.length - 1);
-        }
-        return slot;
+    static long word(int arc, int cost) {
+        return (long) (Metric.FAR - cost) << Integer.SIZE | (arc + 1);
     }
 
-    /** {@link Metric#FAR} for a free slot. */
-    static int costAt(long[] table, int slot) {
-        return Metric.FAR - (int) (table[slot] >>> Integer.SIZE);
+    /** {@link Metric#FAR} for a free word. */
+    static int costOf(long word) {
+        return Metric.FAR - (int) (word >>> Integer.SIZE);
     }
 
-    static int cost(long[] table, int arc) {
-        return costAt(table, find(table, arc));
-    }
-
-    static void set(long[] table, int slot, int arc, int cost) {
-        table[slot] = (long) (Metric.FAR - cost) << Integer.SIZE | (arc + 1);
-    }
-
-    static long[] doubled(long[] table) {
-        long[] larger = new long[2 * table.length];
-        for (long entry : table) {
-            if (entry != 0) {
-                larger[find(larger, (int) entry - 1)] = entry;
+    /** Adds the labels up to a cost from a whole array to a table. */
+    static void copy(long[] from, int mostCost, long[] words, int start, int mask) {
+        for (long word : from) {
+            if (costOf(word) <= mostCost) {
+                words[find(words, start, mask, arcOf(word))] = word;
             }
         }
-        return larger;
+    }
+
+    private static int arcOf(long word) {
+        return (int) word - 1;
     }
 }

@@ -1,9 +1,9 @@
 package io.starling.roads;
 
+import io.starling.model.BadInput;
 import io.starling.model.MapRules;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import io.starling.model.BadInput;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.HexFormat;

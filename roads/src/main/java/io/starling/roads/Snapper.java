@@ -23,7 +23,6 @@ public final class Snapper {
 
     public final RoadMap map;
 
-
     // The place, and the way that it is heading, which is zero if that does not count.
     private int lonE7;
     private int latE7;
@@ -122,7 +121,9 @@ public final class Snapper {
             for (int row = row(-1, reachE7); row <= row(1, reachE7); row++) {
                 if (!begun || row < row(-1, readE7) || row > row(1, readE7)) {
                     int cell = map.cell(column, row);
-                    for (int i = map.word(cell + Layout.CELL_FIRST), end = map.word(cell + Layout.CELL_END); i < end; i++) {
+                    for (int i = map.word(cell + Layout.CELL_FIRST), end = map.word(cell + Layout.CELL_END);
+                            i < end;
+                            i++) {
                         measure(map.word(map.layout.listing(i)));
                     }
                 }

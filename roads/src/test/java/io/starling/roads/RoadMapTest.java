@@ -42,7 +42,7 @@ class RoadMapTest {
     void aWrongFileWithTheRightHashIsRefusedOrHarmless() {
         int[] values = {0, 1, -1, 77, 1 << 20, Integer.MAX_VALUE, Integer.MIN_VALUE};
         int refused = 0;
-        for (int word = Layout.PROFILE; word < town.map.words.limit(); word++) {
+        for (int word = Layout.PROFILE; word < town.map.file().limit() / Integer.BYTES; word++) {
             for (int value : values) {
                 ByteBuffer file = copy().putInt(word * Integer.BYTES, value);
                 file.putLong(Layout.HASH * Integer.BYTES, Layout.hashOf(file));
@@ -53,7 +53,7 @@ class RoadMapTest {
                 }
             }
         }
-        assertThat(refused).isBetween(1, values.length * (town.map.words.limit() - 100));
+        assertThat(refused).isBetween(1, values.length * (town.map.file().limit() / Integer.BYTES - 100));
     }
 
     @Test

@@ -67,5 +67,4 @@ class TreeTest {
         }
         assertThat(reached).isGreaterThan(500);
     }
-
 }

@@ -1,17 +1,17 @@
 package io.starling.benchmarks.index;
 
-import org.jspecify.annotations.Nullable;
-import io.starling.roads.RoadMap;
 import com.sun.management.ThreadMXBean;
 import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import io.starling.roads.RoadMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Both twins of one box. It queues a snapshot's work, so that only the index's own time is counted. */
 final class Region implements PartialSink {
@@ -27,7 +27,8 @@ final class Region implements PartialSink {
     final LongAdder bytes = new LongAdder();
 
     /** That of all queries by road. */
-    @Nullable RoadMap map;
+    @Nullable
+    RoadMap map;
 
     Playback.Tap tap = new Playback.Tap() {};
 

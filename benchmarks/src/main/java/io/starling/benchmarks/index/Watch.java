@@ -1,10 +1,10 @@
 package io.starling.benchmarks.index;
 
 import io.starling.api.v1.Query;
-import io.starling.roads.Metric;
-import io.starling.roads.RoadMap;
 import io.starling.bench.city.Questions.Question;
 import io.starling.model.geo.Footprint;
+import io.starling.roads.Metric;
+import io.starling.roads.RoadMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,8 @@ final class Watch {
             return asked;
         }
         Query.Builder query = asked.query().toBuilder();
-        query.getNearestBuilder().setMaxMeters(new Metric(map, query.getNearest().getRoad()).mostSpan());
+        query.getNearestBuilder()
+                .setMaxMeters(new Metric(map, query.getNearest().getRoad()).mostSpan());
         return new Question(query.build(), asked.moves(), asked.group());
     }
 

@@ -27,14 +27,14 @@ final class MapUsers {
     }
 
     /** @param all the region's, by the hash of their map */
-    static RoadRuler newRuler(Map<Long, MapUsers> all, RoadMap map, Road road, Room room) {
+    static RoadRuler newRuler(NearestQuery query, Map<Long, MapUsers> all, RoadMap map, Road road, Room room) {
         var wanted = new Metric(map, road);
         MapUsers users = all.computeIfAbsent(map.hash(), hash -> new MapUsers(all, wanted, room));
         users.metric = wanted.isLike(users.metric) ? users.metric : wanted;
         if (++users.queries * SNAPS_PER_QUERY > users.snaps.entries()) {
             users.resize(2 * users.snaps.entries());
         }
-        return new RoadRuler(users.metric, users);
+        return new RoadRuler(users.metric, users, query.table.charts, query.number);
     }
 
     void leave() {

@@ -20,6 +20,7 @@ public final class QueryTable {
 
     final QueryRows rows = new QueryRows();
     final AreaRows areas = new AreaRows(rows);
+    final Charts charts = new Charts();
     final Ranking ranking;
     final Filters filters;
 
@@ -43,7 +44,7 @@ public final class QueryTable {
     private long[] tags = {};
 
     QueryTable(RegionObjects fleet) {
-        ranking = new Ranking(rows, fleet, this::at);
+        ranking = new Ranking(rows, charts, fleet, this::at);
         filters = new Filters(fleet.labels);
     }
 

@@ -9,7 +9,9 @@ import io.starling.index.store.Packed;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
-import io.starling.roads.Snapper;
+import io.starling.roads.Chart;
+import io.starling.roads.Metric;
+import io.starling.roads.Snap;
 import java.lang.ref.WeakReference;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -46,14 +48,16 @@ final class Ranking implements ChangeWriter.Ruler {
 
     private final IntFunction<RegionQuery> queryAt;
     private final QueryRows rows;
+    private final Charts charts;
     private final ObjectTable table;
     private final IdTable ids;
     private final Projection projection = new Projection();
 
     /** It must not keep a map that has been replaced. */
-    private WeakReference<Snapper> snapper = new WeakReference<>(null);
+    private WeakReference<RoadTools> tools = new WeakReference<>(null);
 
-    Ranking(QueryRows rows, RegionObjects fleet, IntFunction<RegionQuery> queryAt) {
+    Ranking(QueryRows rows, Charts charts, RegionObjects fleet, IntFunction<RegionQuery> queryAt) {
+        this.charts = charts;
         this.queryAt = queryAt;
         this.rows = rows;
         table = fleet.table;
@@ -122,7 +126,7 @@ final class Ranking implements ChangeWriter.Ruler {
 
     /** Whether it ranks by road, and an object that it has turned away for lack of a cost may be a candidate. */
     boolean mayHaveMissed(int row) {
-        return isByRoad(row) && guard(row) == SEES_ALL && ruler(row).mayHaveMissed(limitMeters(row));
+        return isByRoad(row) && guard(row) == SEES_ALL && ruler(row).mayHaveMissed();
     }
 
     /** Whether it looks ahead, or ranks by road. */
@@ -258,24 +262,41 @@ final class Ranking implements ChangeWriter.Ruler {
     private double span(int row, long place, long motion) {
         long centre = centre(row);
         double cosLat = Double.longBitsToDouble(rows.words[row + COS_LAT]);
-        if (Sphere.meters(Place.lon(centre), Place.lat(centre), cosLat, Place.lon(place), Place.lat(place)) > reachMeters(row)) {
+        if (Sphere.meters(Place.lon(centre), Place.lat(centre), cosLat, Place.lon(place), Place.lat(place))
+                > reachMeters(row)) {
             return Double.POSITIVE_INFINITY;
         }
-        RoadRuler ruler = ruler(row);
-        return ruler.meters(snapperFor(ruler), place, motion);
+        int number = rows.number(row);
+        Metric metric = charts.metric(number);
+        RoadTools own = tools(metric);
+        long snap = own.snap(metric, charts.users(number), place, motion);
+        if (snap == Snap.NONE) {
+            return Double.POSITIVE_INFINITY;
+        }
+        Chart chart = charts.of(number).length > 0
+                ? own.open(metric, charts.of(number))
+                : ruler(row).tree();
+        int cost = chart == null ? Metric.FAR : chart.cost(snap);
+        if (chart != null && cost != Metric.FAR) {
+            return chart.span(cost);
+        }
+        if (guard(row) == SEES_ALL) {
+            ruler(row).fellShort = true;
+        }
+        return Double.POSITIVE_INFINITY;
     }
 
     /** For the thread that has this ranking. */
-    Snapper snapperFor(RoadRuler ruler) {
-        Snapper last = snapper.get();
-        if (last == null || last.map.hash() != ruler.metric.map.hash()) {
-            last = new Snapper(ruler.metric.map);
-            snapper = new WeakReference<>(last);
+    RoadTools tools(Metric metric) {
+        RoadTools last = tools.get();
+        if (last == null) {
+            last = new RoadTools(metric);
+            tools = new WeakReference<>(last);
         }
         return last;
     }
 
-    RoadRuler ruler(int row) {
+    private RoadRuler ruler(int row) {
         return Objects.requireNonNull(((NearestQuery) queryAt.apply(row)).road);
     }
 

@@ -125,8 +125,8 @@ public final class RegionQueries {
     /** Takes a nearest query with a {@code road}, whose {@code maxMeters} is a span. */
     public int watch(Query source, RoadMap map, double reachMeters, long tag) {
         int handle = watch(source, null, reachMeters, true, tag);
-        ((NearestQuery) table.of(handle))
-                .rankBy(MapUsers.newRuler(mapUsers, map, source.getNearest().getRoad(), room));
+        var query = (NearestQuery) table.of(handle);
+        query.rankBy(MapUsers.newRuler(query, mapUsers, map, source.getNearest().getRoad(), room));
         return handle;
     }
 

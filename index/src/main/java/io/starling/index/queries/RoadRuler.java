@@ -1,43 +1,49 @@
 package io.starling.index.queries;
 
-import io.starling.index.objects.Motion;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
-import io.starling.roads.Snap;
-import io.starling.roads.Snapper;
 import io.starling.roads.Spans;
 import io.starling.roads.Tree;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures objects for one nearest query by road. What it gives as their distance is their {@linkplain Spans span}. Each call
- * takes the snapper of its thread.
+ * What one nearest query by road measures objects with, whose distances are their {@linkplain Spans spans}. A search grows a
+ * tree. A large one stays here, and of a small one only its chart, since it is quickly grown again.
  */
 final class RoadRuler {
     /** A tree with so many is large: for the room, and for the order of the searches. */
     static final int USUAL_ARCS = 256;
 
-    static final int FETCH_STEPS = 3;
+    private static final int CHART_BYTES = 100;
 
     final Metric metric;
+    final MapUsers users;
 
     /** No candidate is farther than this by the great circle, and no object that is can become one. */
     double radiusMeters = Double.POSITIVE_INFINITY;
 
-    /** Since the last search, it has met an object to which its tree does not reach yet. */
+    /** Whether the last search has left no object within the query's limit without a cost. */
+    boolean coversLimit;
+
+    /** Since that search, it has met an object without one. */
     boolean fellShort;
 
-    private final MapUsers users;
+    private final Charts charts;
+    private final int number;
     private @Nullable Tree tree;
     /** Whether the tree is that of the centre. */
     private boolean planted;
 
+    private long[] lastChart = Charts.NONE;
     private long centre;
     private long chargedBytes;
 
-    RoadRuler(Metric metric, MapUsers users) {
+    RoadRuler(Metric metric, MapUsers users, Charts charts, int number) {
         this.metric = metric;
         this.users = users;
+        this.charts = charts;
+        this.number = number;
+        charts.add(number, metric, users);
     }
 
     void aim(long place) {
@@ -45,60 +51,49 @@ final class RoadRuler {
         centre = place;
     }
 
-    Tree tree(Snapper snapper) {
-        if (tree == null) {
-            tree = new Tree(metric, snapper, Place.lon(centre), Place.lat(centre));
-            charge(tree.bytes());
-        } else if (!planted) {
-            tree.replant(snapper, Place.lon(centre), Place.lat(centre));
-            charge(tree.bytes());
+    /** Null unless it is that of the centre. */
+    @Nullable
+    Tree tree() {
+        return planted ? tree : null;
+    }
+
+    /** Begins a search, or goes on with one. */
+    Tree plant(RoadTools tools) {
+        charts.set(number, Charts.NONE);
+        Tree own = tree();
+        if (own == null) {
+            own = tools.plant(tree, metric, Place.lon(centre), Place.lat(centre));
+            tree = own;
+            planted = true;
         }
-        planted = true;
-        return tree;
+        return own;
+    }
+
+    /** Ends a search that has used so many rings, or none if it must be run again. */
+    void rest(RoadTools tools, int rings) {
+        Tree own = tree();
+        charts.set(number, Charts.NONE);
+        if (own == null) {
+            tree = null;
+        } else if (!isLarge()) {
+            lastChart = rings == 0 ? Charts.NONE : own.keep(rings, lastChart);
+            charts.set(number, lastChart);
+            tools.giveBack(own);
+            tree = null;
+        }
+        charge();
     }
 
     boolean lacksRoom() {
+        if (isLarge()) {
+            charge();
+        }
         return users.room.spareBytes(isLarge()) < 0;
     }
 
-    /** Returns how many arcs it has worked on. */
-    int grow(Tree own, int mostArcs) {
-        int arcs = own.grow(mostArcs);
-        charge(own.bytes());
-        return arcs;
-    }
-
-    long snap(Snapper snapper, long place, long motion) {
-        return users.snaps.ofObject(snapper, place, Motion.speedMicros(motion), Motion.headingE7(motion));
-    }
-
-    /** Reads one step further on the way to an object's cost, and returns anything. */
-    long fetch(int step, long place) {
-        if (step == 0) {
-            return centre;
-        }
-        return tree == null ? 0 : step == 1 ? tree.known() + fetchSnap(place) : tree.fetch();
-    }
-
-    long fetchSnap(long place) {
-        return users.snaps.fetch(place);
-    }
-
-    /** It is infinite for an object that the tree does not reach. */
-    double meters(Snapper snapper, long place, long motion) {
-        long snap = snap(snapper, place, motion);
-        if (snap == Snap.NONE) {
-            return Double.POSITIVE_INFINITY;
-        }
-        Tree own = tree(snapper);
-        int cost = own.cost(snap);
-        fellShort |= cost == Metric.FAR;
-        return cost == Metric.FAR ? Double.POSITIVE_INFINITY : own.span(cost);
-    }
-
-    /** Whether it has measured an object as out of reach that may be within this span. */
-    boolean mayHaveMissed(double meters) {
-        return fellShort && tree != null && !tree.covers(meters);
+    /** Whether it has measured an object as out of reach that may be within the query's limit. */
+    boolean mayHaveMissed() {
+        return fellShort && !coversLimit;
     }
 
     boolean isLarge() {
@@ -115,15 +110,20 @@ final class RoadRuler {
 
     void forget() {
         tree = null;
-        charge(0);
+        lastChart = Charts.NONE;
+        charts.set(number, Charts.NONE);
+        charge();
     }
 
     void release() {
         forget();
+        charts.remove(number);
         users.leave();
     }
 
-    private void charge(long bytes) {
+    private void charge() {
+        long bytes = (tree == null ? 0 : tree.bytes())
+                + (lastChart.length == 0 ? 0 : CHART_BYTES + (long) Long.BYTES * lastChart.length);
         if (bytes != chargedBytes) {
             synchronized (users.room) { // The trees of one region may grow on several threads.
                 users.room.charge(bytes - chargedBytes);

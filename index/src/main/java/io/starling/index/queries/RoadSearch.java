@@ -1,16 +1,16 @@
 package io.starling.index.queries;
 
-import io.starling.index.store.Prefetch;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.NearestLeaves;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
+import io.starling.index.store.Prefetch;
 import io.starling.roads.Metric;
 import io.starling.roads.Snap;
 import io.starling.roads.Spans;
 import io.starling.roads.Tree;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -28,6 +28,7 @@ final class RoadSearch {
     private static final int ARCS_PER_STEP = RoadRuler.USUAL_ARCS;
 
     private static final long UNSNAPPED = Snap.NONE - 1;
+    private static final int UNFINISHED = -1;
     private static final int KEPT = 1 << 10;
 
     private final Settlement settlement;
@@ -66,7 +67,10 @@ final class RoadSearch {
         leaves.centre.moveTo(query.lonE7, query.latE7, query.cosLat);
         leaves.start(query.plan, 0, Centre.chord(query.limitMeters));
         ruler.radiusMeters = query.limitMeters;
-        boolean found = takeRings(query, ruler);
+        ruler.coversLimit = query.limitMeters <= Spans.LEAST;
+        RoadTools tools = ranking.tools(ruler.metric);
+        int rings = takeRings(query, ruler, tools);
+        ruler.rest(tools, Math.max(0, rings));
         ruler.fellShort = false;
         slots.clear();
         snaps.clear();
@@ -76,27 +80,32 @@ final class RoadSearch {
         snaps.trim(KEPT);
         read.clear();
         read.trim(KEPT);
-        return found && !hasBetterPlan;
+        return rings != UNFINISHED && !hasBetterPlan;
     }
 
-    private boolean takeRings(NearestQuery query, RoadRuler ruler) {
+    /** Returns how many, or {@link #UNFINISHED}. */
+    private int takeRings(NearestQuery query, RoadRuler ruler, RoadTools tools) {
         boolean wasLarge = ruler.isLarge();
         int steps = 0;
-        for (int ring = 0; hasMatchLeft(query, ruler); ring++) {
-            Tree tree = ruler.tree(ranking.snapperFor(ruler));
+        int ring = 0;
+        for (; hasMatchLeft(query, ruler); ring++) {
+            Tree tree = ruler.plant(tools);
             while (tree.rings() <= ring) {
                 // One that has just become large must take its place among the others.
                 boolean yields = wasLarge ? steps >= 4 * ARCS_PER_STEP && settlement.budget.isSpent() : ruler.isLarge();
                 if (yields || ruler.lacksRoom()) {
-                    return false;
+                    return UNFINISHED;
                 }
-                int arcs = ruler.grow(tree, ARCS_PER_STEP);
+                int arcs = tree.grow(ARCS_PER_STEP);
                 steps += arcs;
                 settlement.budget.spend((long) ARC_NANOS * arcs);
             }
             double span = tree.span(tree.bound(ring));
             rank(query, ruler, tree, ring, span, 0);
-            for (int before = slots.size(); leaves.mayHaveMoreWithin(Centre.chord(Math.min(span, ranking.reachMeters(query.row)))) && readLeaf(query); before = slots.size()) {
+            for (int before = slots.size();
+                    leaves.mayHaveMoreWithin(Centre.chord(Math.min(span, ranking.reachMeters(query.row))))
+                            && readLeaf(query);
+                    before = slots.size()) {
                 rank(query, ruler, tree, ring, span, before);
             }
             boolean last = tree.bound(ring) == ruler.metric.most;
@@ -107,10 +116,11 @@ final class RoadSearch {
                     ranking.setKnownMeters(query.row, span);
                 }
                 ruler.radiusMeters = span;
-                break;
+                ruler.coversLimit = span >= query.limitMeters || last;
+                return ring + 1;
             }
         }
-        return true;
+        return ring;
     }
 
     /** If not, the candidates are all that there are within the query's limit. */
@@ -163,7 +173,7 @@ final class RoadSearch {
         long fetched = 0;
         for (int i = from; i < slots.size(); i++) {
             if (snaps.getLong(i) == UNSNAPPED && meters.getFloat(i) <= span) {
-                fetched += ruler.fetchSnap(fleet.table.place(slots.getInt(i)));
+                fetched += ruler.users.snaps.fetch(fleet.table.place(slots.getInt(i)));
             }
         }
         Prefetch.keep(fetched);
@@ -199,7 +209,8 @@ final class RoadSearch {
                 || !Motion.areAlike(fleet.table.motion(lastSlot), fleet.table.motion(slot))) {
             settlement.budget.spend(SNAP_NANOS);
             lastSlot = slot;
-            lastSnap = ruler.snap(ranking.snapperFor(ruler), fleet.table.place(slot), fleet.table.motion(slot));
+            lastSnap = ranking.tools(ruler.metric)
+                    .snap(ruler.metric, ruler.users, fleet.table.place(slot), fleet.table.motion(slot));
         }
         return lastSnap;
     }

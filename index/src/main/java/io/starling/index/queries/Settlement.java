@@ -74,7 +74,7 @@ final class Settlement {
         settleBytes = (int) Math.min(PartialSink.SETTLE_BYTES, roomBytes / 32);
         this.fleet = fleet;
         this.table = table;
-        ranking = new Ranking(table.rows, fleet, table::at);
+        ranking = new Ranking(table.rows, table.charts, fleet, table::at);
         writer = new ChangeWriter(fleet, ranking);
         screening = new Screening(this, table, fleet);
     }

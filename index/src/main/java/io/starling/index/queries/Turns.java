@@ -24,6 +24,7 @@ final class Turns {
     // Of the present batch.
     private final int[] batchRows = new int[BATCH];
     private final IntArrayList lines = new IntArrayList();
+    private long[] places = {};
 
     Turns(Settlement settlement, QueryGrids plans, Errands errands, NearestUpkeep nearest, AreaUpkeep areas) {
         this.settlement = settlement;
@@ -64,7 +65,7 @@ final class Turns {
         fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
         fetchExclusions(hits, from, count);
         if (table.byRoad > 0) {
-            fetchTrees(hits, from, count);
+            fetchCharts(hits, from, count);
         }
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
@@ -115,24 +116,18 @@ final class Turns {
         settlement.fleet.ids.fetch(lines.elements(), lines.size());
     }
 
-    /** With them come the snaps of the first objects that will be measured. Each pass follows one reference. */
-    private void fetchTrees(Hits hits, int from, int count) {
-        long sum = 0;
+    /** With them come the snaps of the first objects that will be measured. Only in short loops do the misses overlap. */
+    private void fetchCharts(Hits hits, int from, int count) {
+        places = places.length < count ? new long[BATCH] : places;
         lines.clear();
         for (int i = 0; i < count; i++) {
-            if (table.ranking.isByRoad(batchRows[i]) && hits.peek(hits.awake(from + i)) != Hits.END) {
-                sum += table.at(batchRows[i]).ticket;
-                lines.add(i);
+            int hit = hits.peek(hits.awake(from + i));
+            if (table.ranking.isByRoad(batchRows[i]) && hit != Hits.END) {
+                places[lines.size()] = settlement.fleet.log.place(hits.change(hit));
+                lines.add(rows.number(batchRows[i]));
             }
         }
-        for (int step = 0; step < RoadRuler.FETCH_STEPS; step++) {
-            for (int line = 0; line < lines.size(); line++) {
-                int i = lines.getInt(line);
-                long place = settlement.fleet.log.place(hits.change(hits.peek(hits.awake(from + i))));
-                sum += table.ranking.ruler(batchRows[i]).fetch(step, place);
-            }
-        }
-        Prefetch.keep(sum);
+        table.charts.fetch(lines.elements(), places, lines.size());
     }
 
     /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */
