@@ -1072,7 +1072,9 @@ components:
           description: >-
             Only on a WebSocket. The gateway is being drained, so open another stream, and close this one when that has its
             results.
-        noRoom: {const: true, description: "With an error. The query is valid but this node is full, so try another, or later."}
+        noRoom: {const: true, description: "With an error. The query is valid but this node is full or lacks its map, so try another, or later."}
+        map: {type: string, description: "For a query by road, the hash of the map that the result is exact for."}
+        offRoad: {const: true, description: Its place is over 200 m from any road.}
         count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}

@@ -52,7 +52,7 @@ public class Chart {
         labels = kept;
         stopCount = (int) kept[0] & COUNT_MASK;
         ringCount = (int) (kept[0] >> COUNT_BITS) & COUNT_MASK;
-        labelMask = (int) (kept[0] >> 2 * COUNT_BITS);
+        labelMask = (int) (kept[0] >> (2 * COUNT_BITS));
         stopsAt = 1;
         ringsAt = stopsAt + stopCount;
         labelsAt = ringsAt + RING_WORDS * (ringCount + 1);
@@ -71,7 +71,7 @@ public class Chart {
         int start = 1 + stopCount + RING_WORDS * (keptRings + 1);
         int length = start + mask + 1;
         long[] kept = spare.length >= length && spare.length <= 2 * length ? spare : new long[length];
-        kept[0] = stopCount | (long) keptRings << COUNT_BITS | (long) mask << 2 * COUNT_BITS;
+        kept[0] = stopCount | (long) keptRings << COUNT_BITS | (long) mask << (2 * COUNT_BITS);
         System.arraycopy(stops, 0, kept, 1, stopCount);
         System.arraycopy(rings, 0, kept, 1 + stopCount, RING_WORDS * (keptRings + 1));
         Arrays.fill(kept, start, length, 0);

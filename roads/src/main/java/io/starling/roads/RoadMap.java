@@ -20,10 +20,11 @@ public final class RoadMap {
     private final int quickestPace;
 
     @SuppressWarnings("EnumOrdinal") // Files hold it.
-    private RoadMap(ByteBuffer file, Layout layout) {
-        this.file = file.array();
-        this.layout = layout;
-        hash = file.getLong(Layout.HASH * Integer.BYTES);
+    private RoadMap(byte[] file) {
+        this.file = file;
+        ByteBuffer bytes = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+        layout = Inspection.check(bytes);
+        hash = bytes.getLong(Layout.HASH * Integer.BYTES);
         profile = Profile.values()[word(Layout.PROFILE)];
         int least = profile.legPace;
         for (int arc = 0; arc < 2 * layout.edges(); arc++) {
@@ -35,11 +36,12 @@ public final class RoadMap {
     /** Keeps the buffer's array if that is the whole file, and else a copy. Throws {@link BadInput} unless it is sound. */
     public static RoadMap open(ByteBuffer bytes) {
         MapRules.checkSize(bytes.remaining());
-        ByteBuffer file = bytes.hasArray() && bytes.array().length == bytes.remaining()
-                ? ByteBuffer.wrap(bytes.array())
-                : ByteBuffer.allocate(bytes.remaining()).put(bytes.slice()).flip();
-        file.order(ByteOrder.LITTLE_ENDIAN);
-        return new RoadMap(file, Inspection.check(file));
+        if (bytes.hasArray() && bytes.arrayOffset() == 0 && bytes.array().length == bytes.remaining()) {
+            return new RoadMap(bytes.array());
+        }
+        byte[] copy = new byte[bytes.remaining()];
+        bytes.slice().get(copy);
+        return new RoadMap(copy);
     }
 
     /** Whether a file that begins so is meant to be a map. */
