@@ -28,6 +28,30 @@ public final class PackedWrites {
         Columns.FIELD_NAMES
     };
 
+    private record Range(int column, long least, long most, boolean optional) {
+        boolean holds(long[] cells, int from, int to) {
+            long outside = 0;
+            long excused = optional ? Sheet.ABSENT : least;
+            for (int row = from; row < to; row++) {
+                long value = cells[row] == excused ? least : cells[row];
+                // The first difference overflows for the lowest numbers, but then the second is negative.
+                outside |= (value - least) | (most - least - (value - least));
+            }
+            return outside >= 0;
+        }
+    }
+
+    /** Those of a report's numbers. */
+    private static final Range[] RANGES = {
+        new Range(Columns.SEQ, 0, Long.MAX_VALUE, false),
+        new Range(Columns.EPOCH, 0, Long.MAX_VALUE, true),
+        new Range(Columns.LON_E7, -HALF_TURN_E7, HALF_TURN_E7, false),
+        new Range(Columns.LAT_E7, -HALF_TURN_E7 / 2, HALF_TURN_E7 / 2, false),
+        new Range(Columns.SPEED_MICROS, 0, Limits.STORED_SPEED * 1_000_000L, true),
+        new Range(Columns.HEADING_E7, -HALF_TURN_E7, HALF_TURN_E7, true),
+        new Range(Columns.TTL_MICROS, 1, Limits.TTL_SECONDS * 1_000_000L, true)
+    };
+
     private final TagFields tags = new TagFields();
     private final FieldSet fields = new FieldSet();
 
@@ -36,15 +60,62 @@ public final class PackedWrites {
 
     private int validCount;
 
-    /** Whether it is one, and all its numbers can be stored as they are. Its fix time has yet to be compared with the clock. */
-    public boolean isPlain(Sheet sheet, int row) {
+    /**
+     * Whether the ids and the numbers of all rows are those of valid reports. That is far quicker to find column by column,
+     * and spares {@link #isPlain} the look at them.
+     */
+    public static boolean hasOnlyReports(Sheet sheet) {
+        if (sheet.usesAny(Columns.mask(Columns.KIND, Columns.PAYLOAD))) {
+            return false;
+        }
+        for (Range range : RANGES) {
+            if (!range.holds(sheet.column(range.column), 0, sheet.rows())) {
+                return false;
+            }
+        }
+        long[] ids = sheet.column(Columns.ID);
+        int outside = 0;
+        for (int row = 0; row < sheet.rows(); row++) {
+            outside |= (textLength(ids[row]) - 1) | (Limits.ID_BYTES - textLength(ids[row]));
+        }
+        return outside >= 0 && hasAsciiIds(sheet.texts(), ids, sheet.rows());
+    }
+
+    /** Ids that follow each other are looked at together. */
+    private static boolean hasAsciiIds(byte[] texts, long[] ids, int rows) {
+        int from = 0;
+        int to = 0;
+        for (int row = 0; row < rows; row++) {
+            if (textStart(ids[row]) != to) {
+                if (!Utf8.isAscii(texts, from, to)) {
+                    return false;
+                }
+                from = textStart(ids[row]);
+            }
+            to = textStart(ids[row]) + textLength(ids[row]);
+        }
+        return Utf8.isAscii(texts, from, to);
+    }
+
+    /**
+     * Whether it is one, and all its numbers can be stored as they are. Its fix time has yet to be compared with the clock.
+     *
+     * @param onlyReports what {@link #hasOnlyReports} has said of the sheet
+     */
+    public boolean isPlain(Sheet sheet, int row, boolean onlyReports) {
+        return (onlyReports || isReportOrRemoval(sheet, row))
+                && (!sheet.usesAny(Columns.FIELDS) || hasValidFields(sheet, row))
+                && WriteRules.isMillis(sheet.get(Columns.FIX_MILLIS, row, 0))
+                && (!sheet.has(Columns.LIST, row) || areTags(sheet.texts(), sheet.get(Columns.LIST, row)));
+    }
+
+    private static boolean isReportOrRemoval(Sheet sheet, int row) {
         long id = sheet.get(Columns.ID, row);
         long kind = sheet.get(Columns.KIND, row, Write.Op.UPDATE_VALUE);
         return isWithin(textLength(id), 1, Limits.ID_BYTES)
                 && Utf8.isValid(sheet.texts(), textStart(id), textStart(id) + textLength(id))
                 && (sheet.get(Columns.SEQ, row) | sheet.get(Columns.EPOCH, row, 0)) >= 0
                 && !sheet.has(Columns.PAYLOAD, row)
-                && (!sheet.usesAny(Columns.FIELDS) || hasValidFields(sheet, row))
                 && (kind == Write.Op.UPDATE_VALUE
                         ? isReport(sheet, row)
                         : kind == Write.Op.REMOVE_VALUE && isRemoval(sheet, row));
@@ -55,14 +126,13 @@ public final class PackedWrites {
         return tags;
     }
 
-    private boolean isReport(Sheet sheet, int row) {
-        return isWithin(sheet.get(Columns.LON_E7, row), -HALF_TURN_E7, HALF_TURN_E7)
-                && isWithin(sheet.get(Columns.LAT_E7, row), -HALF_TURN_E7 / 2, HALF_TURN_E7 / 2)
-                && isWithin(sheet.get(Columns.SPEED_MICROS, row, 0), 0, Limits.STORED_SPEED * 1_000_000L)
-                && isWithin(sheet.get(Columns.HEADING_E7, row, 0), -HALF_TURN_E7, HALF_TURN_E7)
-                && isWithin(sheet.get(Columns.TTL_MICROS, row, 1), 1, Limits.TTL_SECONDS * 1_000_000L)
-                && WriteRules.isMillis(sheet.get(Columns.FIX_MILLIS, row, 0))
-                && (!sheet.has(Columns.LIST, row) || areTags(sheet.texts(), sheet.get(Columns.LIST, row)));
+    private static boolean isReport(Sheet sheet, int row) {
+        for (Range range : RANGES) {
+            if (!range.holds(sheet.column(range.column), row, row + 1)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static boolean isRemoval(Sheet sheet, int row) {

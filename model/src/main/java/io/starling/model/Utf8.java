@@ -37,7 +37,7 @@ public final class Utf8 {
         return (long) WORD.get(text, at);
     }
 
-    private static boolean isAscii(byte[] text, int from, int to) {
+    static boolean isAscii(byte[] text, int from, int to) {
         long allBits = 0;
         if (to - from < Long.BYTES && to > from && to >= Long.BYTES) {
             allBits = word(text, to - Long.BYTES) >>> (Long.SIZE - Byte.SIZE * (to - from));

@@ -1,5 +1,8 @@
 package io.starling.api.rows;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import static io.starling.api.rows.Sheet.ABSENT;
 import static io.starling.api.rows.Sheet.textLength;
@@ -27,6 +30,7 @@ import java.util.List;
 public final class RunWriter {
     static final int MOST_LENGTH_BYTES = 5;
 
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int SAMPLED_IDS = 16;
 
     private final TextDictionary dictionary = new TextDictionary();
@@ -95,13 +99,33 @@ public final class RunWriter {
     public int writeRun(int[] picked, int from, int to, byte[] out, int start) {
         int tailBytes = tailBytes(picked, from, to);
         int at = Varints.put(out, Varints.put(out, start, (long) to - from), tailBytes);
-        for (int i = from; i < to; i++) {
-            at = put(codes, picked[i] * stride, stride, out, at);
-        }
+        at = putCodes(picked, from, to, out, at);
         for (int i = from, end = at + tailBytes; at < end; i++) {
             int tailStart = tailStarts[picked[i]];
             int length = tailStarts[picked[i] + 1] - tailStart;
             at = length == 0 ? at : put(tails.texts(), tailStart, length, out, at);
+        }
+        return at;
+    }
+
+    /** A row is a few words, for which a call to copy an array takes far longer than to move them. */
+    private int putCodes(int[] picked, int from, int to, byte[] out, int start) {
+        int width = stride;
+        int at = start;
+        if (width < Long.BYTES || width > 3 * Long.BYTES) {
+            for (int i = from; i < to; i++) {
+                at = put(codes, picked[i] * width, width, out, at);
+            }
+            return at;
+        }
+        byte[] all = codes;
+        int last = width - Long.BYTES;
+        int middle = last / 2;
+        for (int i = from; i < to; i++, at += width) {
+            int row = picked[i] * width;
+            WORD.set(out, at, (long) WORD.get(all, row));
+            WORD.set(out, at + middle, (long) WORD.get(all, row + middle));
+            WORD.set(out, at + last, (long) WORD.get(all, row + last));
         }
         return at;
     }
@@ -204,6 +228,9 @@ public final class RunWriter {
         dictionary.clear();
         lastNames = ABSENT;
         tails.clear();
+        if (!sheet.usesAny(Columns.TEXTS)) {
+            return;
+        }
         tails.add(rows);
         tailStarts = tailStarts.length > rows ? tailStarts : new int[rows + 1 + rows / 2];
         findStem(sheet);

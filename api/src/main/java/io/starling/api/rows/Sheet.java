@@ -129,45 +129,49 @@ public final class Sheet {
 
     /** Adds all rows of another sheet. */
     public void addAll(Sheet other) {
-        copy(other, 0, other.rows, 0, other.textBytes);
+        addAll(other, 0, other.rows);
     }
 
     /** Adds some that follow each other, and takes no more room than their own texts need. */
     public void addAll(Sheet other, int from, int to) {
-        int textFrom = other.textBytes;
-        int textTo = 0;
-        long ownBytes = 0;
-        for (long rest = other.used & Columns.TEXTS; rest != 0; rest &= rest - 1) {
-            long[] cells = other.columns[Long.numberOfTrailingZeros(rest)];
-            for (int row = from; row < to; row++) {
-                if (cells[row] != ABSENT) {
-                    ownBytes += textLength(cells[row]);
-                    textFrom = Math.min(textFrom, textStart(cells[row]));
-                    textTo = Math.max(textTo, textStart(cells[row]) + textLength(cells[row]));
-                }
+        addAllBut(0, other, from, to);
+    }
+
+    /** The same without the columns of this {@link Columns#mask}. */
+    public void addAllBut(long mask, Sheet other, int from, int to) {
+        int first = add(to - from);
+        for (long rest = other.used & ~mask; rest != 0; rest &= rest - 1) {
+            int column = Long.numberOfTrailingZeros(rest);
+            if (Columns.has(Columns.TEXTS, column)) {
+                copyTexts(other.texts, other.columns[column], from, to, writable(column), first - from);
+            } else {
+                System.arraycopy(other.columns[column], from, writable(column), first, to - from);
             }
-        }
-        if (textTo - textFrom <= ownBytes) {
-            copy(other, from, to, Math.min(textFrom, textTo), textTo);
-            return;
-        }
-        for (int row = from; row < to; row++) {
-            add(other, row);
         }
     }
 
-    private void copy(Sheet other, int from, int to, int textFrom, int textTo) {
-        int first = add(to - from);
-        long shift = ((long) textBytes - textFrom) << Integer.SIZE;
-        appendText(other.texts, textFrom, textTo - textFrom);
-        for (long rest = other.used; rest != 0; rest &= rest - 1) {
-            int column = Long.numberOfTrailingZeros(rest);
-            long[] cells = writable(column);
-            System.arraycopy(other.columns[column], from, cells, first, to - from);
-            for (int row = Columns.has(Columns.TEXTS, column) ? first : rows; row < rows; row++) {
-                cells[row] += cells[row] == ABSENT ? 0 : shift;
+    /** Texts that follow each other are copied together, and one that successive rows share stays shared. */
+    private void copyTexts(byte[] source, long[] cells, int from, int to, long[] into, int shift) {
+        int start = 0;
+        int end = 0;
+        long last = ABSENT;
+        long copied = ABSENT;
+        for (int row = from; row < to; row++) {
+            long cell = cells[row];
+            if (cell == ABSENT) {
+                continue;
+            } else if (cell != last) {
+                if (textStart(cell) != end) {
+                    appendText(source, start, end - start);
+                    start = textStart(cell);
+                }
+                end = textStart(cell) + textLength(cell);
+                last = cell;
+                copied = cell + (((long) textBytes - start) << Integer.SIZE);
             }
+            into[row + shift] = copied;
         }
+        appendText(source, start, end - start);
     }
 
     /** Adds one row of another sheet, and returns its number here. */

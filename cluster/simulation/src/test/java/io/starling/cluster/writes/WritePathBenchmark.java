@@ -1,5 +1,9 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.ledger.catalog.Spaces;
+import io.starling.cluster.wire.Step;
+import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.port.Arrival;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
@@ -41,11 +45,13 @@ import org.jspecify.annotations.Nullable;
  * gateways, which share their hints here, so the clock runs five times as fast.
  * The caches are emptied before each round, as a node's other work would.
  * Run by hand, with the names of some fleets. The properties {@code ids} and {@code rows} size the fleet and a batch.
+ * With {@code inTurn} the objects report in the order in which they came, as those of the bench do, and not at random.
  */
 final class WritePathBenchmark {
     private static final int IDS = Integer.getInteger("ids", 4_000_000);
-    private static final int BATCH_ROWS = Integer.getInteger("rows", 3200);
-    private static final int REQUESTS_PER_BATCH = 4;
+    private static final int BATCH_ROWS = Integer.getInteger("rows", 3000);
+    private static final boolean IN_TURN = Boolean.getBoolean("inTurn");
+    private static final int REQUESTS_PER_BATCH = 3;
     private static final int GATEWAYS = 5;
     private static final int ROUNDS = 1200;
 
@@ -80,6 +86,7 @@ final class WritePathBenchmark {
             .toList();
     private final long[] otherWork = new long[4 << 20];
     private final Map<Stage, long[]> nanos = new EnumMap<>(Stage.class);
+    private final int[] seqs = new int[IDS];
     private long snapshot;
     private int round;
     private long reports;
@@ -94,6 +101,7 @@ final class WritePathBenchmark {
         snapshot = env.wallMicros();
         packers = new Packers(env);
         encoder = new BatchEncoder(env, packers.seed, () -> snapshot);
+        tables.forEach(table -> table.spaces.beforeRows(new Spaces(), Step.getDefaultInstance(), false, applier));
         Stream.of(Stage.values()).forEach(stage -> nanos.put(stage, new long[ROUNDS]));
     }
 
@@ -163,19 +171,21 @@ final class WritePathBenchmark {
     }
 
     private EncodedBatch batch() {
-        List<SortedRows> pieces =
-                Stream.generate(this::request).limit(REQUESTS_PER_BATCH).toList();
+        List<SortedRows> pieces = Stream.generate(this::request)
+                .limit(REQUESTS_PER_BATCH)
+                .flatMap(List::stream)
+                .toList();
         long start = System.nanoTime();
         EncodedBatch batch = encoder.encode(pieces);
         charge(Stage.BATCH, start);
-        pieces.forEach(piece -> packers.recycle(piece, piece.writes()));
+        pieces.forEach(piece -> packers.recycle(piece));
         return batch;
     }
 
-    private SortedRows request() {
+    private List<SortedRows> request() {
         sheet.clear();
         while (sheet.rows() < BATCH_ROWS / REQUESTS_PER_BATCH) {
-            addReport(reports < 2L * IDS ? (int) (reports % IDS) : random.nextInt(IDS));
+            addReport(reports < 2L * IDS || IN_TURN ? (int) (reports % IDS) : random.nextInt(IDS));
             reports++;
         }
         long start = System.nanoTime();
@@ -184,7 +194,16 @@ final class WritePathBenchmark {
         requestBytes += packed.size();
         Writes request = Writes.of(WriteRequest.newBuilder().setPacked(packed).build());
         start = System.nanoTime();
-        SortedRows rows = packers.packRefused(request, 0);
+        List<SortedRows> rows = packers.pack(
+                request,
+                new Request(
+                        new Accounts().named("default").orElseThrow(),
+                        new Arrival(0, Arrival.Kind.BULK),
+                        request,
+                        0,
+                        0,
+                        new EncodedReply(request, () -> 0),
+                        reply -> {}));
         charge(Stage.CHECK, start);
         return rows;
     }
@@ -196,7 +215,7 @@ final class WritePathBenchmark {
         int row = sheet.add();
         sheet.setText(Columns.ID, row, id, 0, fleet == Fleet.LONG_IDS ? id.length : own.nextInt(20, 37));
         sheet.set(Columns.EPOCH, row, 1_800_000_000_000L - (phone ? own.nextLong(1L << 32) : 0));
-        sheet.set(Columns.SEQ, row, reports / BATCH_ROWS + (phone ? own.nextInt(100_000) : 0));
+        sheet.set(Columns.SEQ, row, phone ? reports / BATCH_ROWS + own.nextInt(100_000) : ++seqs[object]);
         sheet.set(Columns.LON_E7, row, random.nextLong(130_000_000, 138_000_000));
         sheet.set(Columns.LAT_E7, row, random.nextLong(522_000_000, 527_000_000));
         sheet.set(Columns.SPEED_MICROS, row, phone ? random.nextLong(30_000_000) : 100_000 * random.nextLong(300));

@@ -68,7 +68,7 @@ final class BatchEncoder {
         int dearRows = 0;
         for (SortedRows piece : pieces) {
             piece.releasePlaces(); // It may have been in a batch that is void.
-            sheet.addAll(piece.sheet());
+            sheet.addAllBut(Columns.mask(Columns.ID), piece.sheet(), piece.firstWrite(), piece.endWrite());
             forgetting |= piece.forgettingShards();
             dearRows += piece.dearRows();
         }
@@ -83,8 +83,9 @@ final class BatchEncoder {
         }
         var awaited = new AwaitedHints(hints);
         for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
-            for (int from = 0; from < pieces.get(i).writes(); from += FETCHED_ROWS) {
-                findHints(pieces.get(i), from, Math.min(pieces.get(i).writes(), from + FETCHED_ROWS), first);
+            SortedRows piece = pieces.get(i);
+            for (int from = piece.firstWrite(); from < piece.endWrite(); from += FETCHED_ROWS) {
+                findHints(piece, from, Math.min(piece.endWrite(), from + FETCHED_ROWS), first - piece.firstWrite());
             }
         }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -93,7 +94,8 @@ final class BatchEncoder {
             gather(pieces, shard, voidThrough, HintTable.periodOf(now) - RENEWED_AFTER_PERIODS, awaited);
         }
         for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
-            pieces.get(i).holdPlaces(sheet, first);
+            addIds(pieces.get(i), first - pieces.get(i).firstWrite());
+            pieces.get(i).holdPlaces(sheet, first - pieces.get(i).firstWrite());
         }
         EncodedBatch batch = write(dearRows, awaited);
         handlesCounter.accept(handles);
@@ -121,43 +123,57 @@ final class BatchEncoder {
         return count;
     }
 
-    /** The first loop is so tight that its misses overlap. The piece begins at row {@code first} of the sheet. */
-    private void findHints(SortedRows piece, int from, int to, int first) {
+    /** The first loop is so tight that its misses overlap. The piece's rows lie so much further on in the sheet. */
+    private void findHints(SortedRows piece, int from, int to, int shift) {
+        long[] keys = piece.request.keys;
+        byte[] shards = piece.request.shards;
         int sum = 0;
         for (int place = from; place < to; place++) {
-            sum += hints.of(piece.anyShard(place)).touch(piece.key(place));
+            sum += hints.of(shards[place] & (Shards.COUNT - 1)).touch(keys[place]);
         }
         touched = sum;
         for (int place = from; place < to; place++) {
-            found[first + place] = hints.of(piece.anyShard(place)).find(piece.key(place));
+            found[shift + place] = hints.of(shards[place] & (Shards.COUNT - 1)).find(keys[place]);
         }
     }
 
-    /** Lists the shard's rows, and swaps their ids for handles. */
+    /** Gives the rows without a handle their ids. */
+    private void addIds(SortedRows piece, int shift) {
+        long[] ids = piece.sheet().column(Columns.ID);
+        long[] slots = sheet.column(Columns.HANDLE);
+        for (int place = piece.firstWrite(); place < piece.endWrite(); place++) {
+            if (slots[shift + place] == Sheet.ABSENT && ids[place] != Sheet.ABSENT) {
+                long id = ids[place];
+                sheet.setText(Columns.ID, shift + place, piece.sheet().texts(), Sheet.textStart(id), Sheet.textLength(id));
+            }
+        }
+    }
+
+    /** Lists the shard's rows, and gives those their handles that have a hint. */
     private void gather(
             List<SortedRows> pieces, int shard, long voidThrough, long renewedThrough, AwaitedHints awaited) {
         HintTable table = hints.of(shard);
+        long[] slots = sheet.writable(Columns.HANDLE);
         int end = starts[shard];
         int handlesBefore = handles;
         long check = 0;
         for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
             SortedRows piece = pieces.get(i);
+            int shift = first - piece.firstWrite();
             for (int row = 0, count = piece.count(shard); row < count; row++, end++) {
                 int place = piece.place(shard, row);
-                order[end] = first + place;
-                long key = piece.key(place);
-                int hint = found[first + place];
+                order[end] = shift + place;
+                int hint = found[shift + place];
                 if (table.isUsable(hint, voidThrough)) {
-                    sheet.set(Columns.HANDLE, first + place, HintTable.slot(hint));
-                    sheet.set(Columns.ID, first + place, Sheet.ABSENT);
+                    slots[shift + place] = HintTable.slot(hint);
                     check = Handles.extend(check, piece.print(place));
                     handles++;
                     oldestPeriod = Math.min(oldestPeriod, table.period(hint));
                     if (table.period(hint) <= renewedThrough) {
-                        awaited.add(key, end - starts[shard], HintTable.slot(hint));
+                        awaited.add(piece.key(place), end - starts[shard], HintTable.slot(hint));
                     }
-                } else if (key != SortedRows.NO_KEY) {
-                    awaited.add(key, end - starts[shard], AwaitedHints.TO_BE_TOLD);
+                } else if (piece.key(place) != RequestRows.NO_KEY) {
+                    awaited.add(piece.key(place), end - starts[shard], AwaitedHints.TO_BE_TOLD);
                 }
             }
         }

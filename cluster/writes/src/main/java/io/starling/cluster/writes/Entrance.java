@@ -183,7 +183,7 @@ final class Entrance implements Piece.Listener {
         for (SortedRows rows : packers.pack(writes, request)) {
             if (rows.count() == 0) { // None of its writes is valid.
                 answered.accept(rows.writes());
-                packers.recycle(rows, rows.writes());
+                packers.recycle(rows);
             } else {
                 var piece = new Piece(request, rows, this);
                 piece.ticket =
@@ -211,7 +211,7 @@ final class Entrance implements Piece.Listener {
         if (piece.ticket != null) {
             failures.onAnswered(piece, piece.ticket, snapshot != 0, now);
         }
-        packers.recycle(piece.rows, writes);
+        packers.recycle(piece.rows);
     }
 
     /** The time for senders' stamps, or 0. A node that refuses may be far behind the cuts, and gives none. */

@@ -139,7 +139,7 @@ final class FailedWrites implements Tickets {
             request.admitOnly(request.count(), request.whyNotAll());
             SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));
             ticket.fail(pick.apply(rows), lapseNanos);
-            packers.recycle(rows, request.count());
+            packers.recycle(rows);
         } else {
             ticket.fail(lapseNanos);
         }

@@ -29,6 +29,8 @@ import java.util.stream.IntStream;
 
 /** Checks one request's writes after another's, and turns them into rows. */
 final class Packer {
+    private static final Sheet NO_SHEET = new Sheet();
+
     final Succession succession = new Succession();
 
     private final RowWriter rows = new RowWriter();
@@ -37,7 +39,9 @@ final class Packer {
     private final RunReader reader = Writes.newReader();
     private final SecretHash secret;
     private final Level level;
-    private Sheet sheet = new Sheet();
+
+    /** That of the request that is being packed. */
+    private Sheet sheet = NO_SHEET;
 
     /** Takes the seed for the check of {@link Handles}. */
     Packer(long seed) {
@@ -51,7 +55,7 @@ final class Packer {
 
     /** What it keeps alive, which includes the last request. */
     int capacity() {
-        return sheet.capacityBytes() + write.bytes().length;
+        return write.bytes().length;
     }
 
     /**
@@ -64,8 +68,9 @@ final class Packer {
             boolean live,
             CutNotice cut,
             Packers.Bounds bounds,
-            IntFunction<SortedRows> blank,
+            RequestRows into,
             EncodedReply reply) {
+        sheet = into.sheet;
         sheet.clear();
         Writes.Reader spelled = (index, bytes, from, to) -> {
             try {
@@ -92,7 +97,8 @@ final class Packer {
         if (request.space() != SpacePrefix.DEFAULT) {
             prefixIds(SpacePrefix.bytes(request.space()));
         }
-        return cut(bounds, blank);
+        sheet = NO_SHEET;
+        return into.cut(bounds, secret);
     }
 
     private void refuseBeyondLimit(Writes request, EncodedReply reply) {
@@ -129,8 +135,13 @@ final class Packer {
             IntStream.range(0, request.count()).forEach(index -> reject(request, index, bad, reply));
             return;
         }
+        boolean onlyReports = PackedWrites.hasOnlyReports(sheet);
+        boolean onlyTagsAreLeft = onlyReports && !sheet.usesAny(Columns.FIELDS | Columns.mask(Columns.FIX_MILLIS));
+        long[] lists = sheet.column(Columns.LIST);
         for (int index = 0; index < sheet.rows(); index++) {
-            if (packed.isPlain(sheet, index)) {
+            if (onlyTagsAreLeft && lists[index] == Sheet.ABSENT) {
+                continue;
+            } else if (packed.isPlain(sheet, index, onlyReports)) {
                 adopt(request, index, live, cut, reply);
             } else {
                 byte[] bytes = WriteRows.spell(sheet, index).toByteArray();
@@ -163,31 +174,5 @@ final class Packer {
         reply.set(index, Outcome.INVALID_VALUE, 0);
         request.turn().retries.onInvalid(index);
         reply.add(WriteDetail.newBuilder().setIndex(index).setError(bad.getMessage()));
-    }
-
-    private List<SortedRows> cut(Packers.Bounds bounds, IntFunction<SortedRows> blank) {
-        List<SortedRows> pieces = new ArrayList<>(1);
-        int count = sheet.rows();
-        for (int from = 0, to; from < count || pieces.isEmpty(); from = to) {
-            to = endOfPiece(from, bounds);
-            SortedRows piece = blank.apply(to - from);
-            // A small piece must not hold a sheet that a large request has left.
-            if (to - from == count && count >= Packers.LEAST_WRITES_FOR_SPARES) {
-                sheet = piece.take(sheet, secret);
-            } else {
-                piece.take(sheet, from, to, secret);
-            }
-            pieces.add(piece);
-        }
-        return pieces;
-    }
-
-    private int endOfPiece(int from, Packers.Bounds bounds) {
-        int end = from;
-        for (int weight = 0, bytes = 0; end < sheet.rows() && weight < bounds.rows() && bytes < bounds.bytes(); end++) {
-            weight += RowWriter.isDear(sheet, end) ? Row.REPORTS_PER_DEAR_ROW : 1;
-            bytes += SortedRows.bytes(sheet, end);
-        }
-        return end;
     }
 }

@@ -10,19 +10,19 @@ import java.util.List;
 /** Packs requests on their callers' threads, with buffers that are used again. */
 final class Packers {
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
-    static final int LEAST_WRITES_FOR_SPARES = 32;
+    private static final int LEAST_WRITES_FOR_SPARES = 32;
 
     /** For the check of {@link Handles}. */
     final long seed;
 
     private final Spares<Packer> packers;
-    private final Spares<SortedRows> spareRows;
+    private final Spares<RequestRows> spareRows;
     private volatile CutNotice newestCut;
 
     Packers(Env env) {
         seed = env.random().nextLong();
         packers = new Spares<>(() -> new Packer(seed, env.level()), Packer::capacity, env.room());
-        spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
+        spareRows = new Spares<>(RequestRows::new, RequestRows::capacity, env.room());
         newestCut = CutNotice.newBuilder().setSnapshot(env.wallMicros()).build();
     }
 
@@ -52,7 +52,7 @@ final class Packers {
                 .build();
         Packer packer = packers.take();
         SortedRows rows = packer.pack(
-                        request, time != 0, cut, Bounds.NONE, this::blank, new EncodedReply(request, () -> 0))
+                        request, time != 0, cut, Bounds.NONE, blank(request), new EncodedReply(request, () -> 0))
                 .get(0);
         packers.give(packer);
         return rows;
@@ -62,20 +62,20 @@ final class Packers {
     List<SortedRows> pack(Writes writes, Request request) {
         Packer packer = packers.take();
         List<SortedRows> pieces =
-                packer.pack(writes, request.isLive(), newestCut, Piece.BOUNDS, this::blank, request.outcomes);
+                packer.pack(writes, request.isLive(), newestCut, Piece.BOUNDS, blank(writes), request.outcomes);
         packer.succession.link(pieces, request.turn, request.ledgerRefusals);
         packers.give(packer);
         return pieces;
     }
 
-    private SortedRows blank(int writes) {
-        return writes < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
+    private RequestRows blank(Writes request) {
+        return request.count() < LEAST_WRITES_FOR_SPARES ? new RequestRows() : spareRows.take();
     }
 
-    /** Takes the rows of a request of so many writes back. */
-    void recycle(SortedRows rows, int writes) {
-        if (writes >= LEAST_WRITES_FOR_SPARES) {
-            spareRows.give(rows);
+    /** Takes a piece back, once. */
+    void recycle(SortedRows piece) {
+        if (piece.request.release() && piece.request.sheet.rows() >= LEAST_WRITES_FOR_SPARES) {
+            spareRows.give(piece.request);
         }
     }
 }

@@ -21,28 +21,17 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one piece of a request, and their order by shard. It is filled again for a later request. */
+/** The rows of one piece of a request, and their order by shard. A <i>place</i> is a row of the request's sheet. */
 final class SortedRows {
-    /** What a row's numbers take when they are spelled out. */
-    static final int ROW_BYTES = 44;
-
-    /** The key of a row that must go with its id. */
-    static final long NO_KEY = 0;
-
-    private static final byte INVALID = -1;
+    final RequestRows request;
 
     /** Shard {@code s} has the elements of {@link #order} from element {@code s} up to the next. */
     private final int[] starts = new int[Shards.COUNT + 1];
 
-    /** It has a row for each write, and an empty one for an invalid write. */
-    private Sheet sheet = new Sheet();
+    private final Sheet sheet;
+    private final byte[] shards;
+    private final int[] order;
 
-    // By the sheet's rows.
-    private byte[] shards = {};
-    private long[] keys = {};
-    private long[] prints = {};
-
-    private int[] order = {};
     /** By shard, how many places of its space it holds. */
     private final int[] heldPlaces = new int[Shards.COUNT];
 
@@ -51,29 +40,33 @@ final class SortedRows {
 
     private boolean restoresPass;
     private boolean placeless;
-    private long forgettingShards;
-    private int dearRows;
-    private int firstWrite;
-    private int bytes;
+    private final long forgettingShards;
+    private final int dearRows;
+    private final int firstWrite;
+    private final int endWrite;
+    private final int bytes;
 
-    /** Takes over a sheet with a whole request, and returns a spare one. The secret is for the check of {@link Handles}. */
-    Sheet take(Sheet request, SecretHash secret) {
-        Sheet spare = sheet;
-        sheet = request;
-        sort(0, secret);
-        return spare;
-    }
-
-    /** Copies a piece of one. */
-    void take(Sheet request, int from, int to, SecretHash secret) {
-        sheet.clear();
-        sheet.addAll(request, from, to);
-        sort(from, secret);
+    /** Takes the writes in this range, whose shards the request knows. */
+    SortedRows(RequestRows request, int from, int to, int bytes, int dearRows, long forgettingShards) {
+        this.request = request;
+        this.bytes = bytes;
+        this.dearRows = dearRows;
+        this.forgettingShards = forgettingShards;
+        firstWrite = from;
+        endWrite = to;
+        sheet = request.sheet;
+        shards = request.shards;
+        order = request.order;
+        sort();
     }
 
     /** It has the valid ones among so many writes of its request, from {@link #firstWrite} on. */
     int writes() {
-        return sheet.rows();
+        return endWrite - firstWrite;
+    }
+
+    int endWrite() {
+        return endWrite;
     }
 
     int firstWrite() {
@@ -81,7 +74,7 @@ final class SortedRows {
     }
 
     int count() {
-        return starts[Shards.COUNT];
+        return starts[Shards.COUNT] - firstWrite;
     }
 
     int count(int shard) {
@@ -93,29 +86,17 @@ final class SortedRows {
         return bytes;
     }
 
-    static int bytes(Sheet sheet, int row) {
-        return ROW_BYTES
-                + Sheet.textLength(sheet.get(Columns.ID, row))
-                + Sheet.textLength(sheet.get(Columns.LIST, row))
-                + (sheet.uses(Columns.FIELD_NAMES) ? FieldSet.spelledBytes(sheet, row) : 0)
-                + Sheet.textLength(sheet.get(Columns.PAYLOAD, row));
-    }
-
     int dearRows() {
         return dearRows;
     }
 
-    int capacity() {
-        return sheet.capacityBytes() + order.length * (1 + Integer.BYTES + 2 * Long.BYTES);
-    }
-
     /** The index of the write that this row, counted through all shards, came from. */
     int write(int row) {
-        return firstWrite + order[row];
+        return order[firstWrite + row];
     }
 
     int write(int shard, int row) {
-        return write(starts[shard] + row);
+        return place(shard, row);
     }
 
     /** Copies of the rows of some shards. */
@@ -130,7 +111,7 @@ final class SortedRows {
     private List<FailedRow> pick(IntPredicate places) {
         List<FailedRow> picked = new ArrayList<>();
         var whole = new Row();
-        for (int row = 0; row < count(); row++) {
+        for (int row = firstWrite; row < firstWrite + count(); row++) {
             if (places.test(order[row])) {
                 whole.read(sheet, order[row]);
                 picked.add(new FailedRow(shards[order[row]], whole.spell(sheet.texts())));
@@ -154,16 +135,16 @@ final class SortedRows {
         placeless = next;
     }
 
-    /** Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Its rows begin there in the batch. */
-    void holdPlaces(Sheet batch, int first) {
+    /** Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Its rows lie so much further on in the batch. */
+    void holdPlaces(Sheet batch, int shift) {
         if (limited == null || !limited.hasMaxIds()) {
             return;
         }
         long[] ceilings = new long[Shards.COUNT];
-        for (int place = 0; place < writes(); place++) {
+        for (int place = firstWrite; place < endWrite; place++) {
             int shard = shards[place];
-            if (shard == INVALID
-                    || batch.has(Columns.HANDLE, first + place)
+            if (shard == RequestRows.INVALID
+                    || batch.has(Columns.HANDLE, shift + place)
                     || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE
                     || (restoresPass && sheet.get(Columns.KIND, place) == Write.Op.RESTORE_VALUE)) {
                 continue;
@@ -176,7 +157,7 @@ final class SortedRows {
                 heldPlaces[shard] += ceiling > 0 ? 1 : 0;
                 ceilings[shard] = Math.max(ceilings[shard], ceiling);
             }
-            batch.set(Columns.MOST_IDS, first + place, ceiling);
+            batch.set(Columns.MOST_IDS, shift + place, ceiling);
         }
     }
 
@@ -197,72 +178,30 @@ final class SortedRows {
         return order[starts[shard] + row];
     }
 
-    /** What {@link Hints} knows the id in this place by, or {@link #NO_KEY}. */
+    /** What {@link Hints} knows the id in this place by, or {@link RequestRows#NO_KEY}. */
     long key(int place) {
-        return keys[place];
-    }
-
-    /** That of the row in this place, or some other if the row is empty. */
-    int anyShard(int place) {
-        return shards[place] & (Shards.COUNT - 1);
+        return request.keys[place];
     }
 
     long print(int place) {
-        return prints[place];
+        return request.prints[place];
     }
 
-    private void sort(int first, SecretHash secret) {
-        int count = sheet.rows();
-        if (order.length < count) {
-            order = new int[count + count / 4];
-            shards = new byte[order.length];
-            keys = new long[order.length];
-            prints = new long[order.length];
-        }
-        firstWrite = first;
-        forgettingShards = 0;
-        dearRows = 0;
-        bytes = 0;
-        Arrays.fill(starts, 0);
-        for (int row = 0; row < count; row++) {
-            boolean named = sheet.has(Columns.ID, row) && sheet.get(Columns.KIND, row) != Write.Op.FORGET_VALUE;
-            int shard = named ? hashId(row, secret) : noteForget(row);
-            shards[row] = (byte) shard;
-            if (shard != INVALID) {
-                starts[shard]++;
-                bytes += bytes(sheet, row);
-                dearRows += RowWriter.isDear(sheet, row) ? 1 : 0;
+    private void sort() {
+        for (int row = firstWrite; row < endWrite; row++) {
+            if (shards[row] != RequestRows.INVALID) {
+                starts[shards[row]]++;
             }
         }
+        starts[0] += firstWrite;
         for (int shard = 1; shard <= Shards.COUNT; shard++) {
             starts[shard] += starts[shard - 1];
         }
         // Each shard is filled from its end, which leaves its element at its start.
-        for (int row = count - 1; row >= 0; row--) {
-            if (shards[row] != INVALID) {
+        for (int row = endWrite - 1; row >= firstWrite; row--) {
+            if (shards[row] != RequestRows.INVALID) {
                 order[--starts[shards[row]]] = row;
             }
         }
-    }
-
-    /** Returns the shard. Two ids have both the same key and the same print only if they collide in two hashes. */
-    private int hashId(int row, SecretHash secret) {
-        long id = sheet.get(Columns.ID, row);
-        long hash = IdBytes.longHash(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id), 0);
-        prints[row] = secret.longOf(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id));
-        keys[row] = RowWriter.isReport(sheet, row) ? (hash + prints[row]) | 1 : NO_KEY;
-        return IdBytes.shard(hash);
-    }
-
-    private int noteForget(int row) {
-        if (!sheet.has(Columns.PAYLOAD, row)) {
-            return INVALID;
-        }
-        var forget = new Row();
-        forget.read(sheet, row);
-        int shard = forget.payload(sheet.texts(), Forget.parser()).getShard();
-        forgettingShards |= Masks.of(shard);
-        keys[row] = NO_KEY;
-        return shard;
     }
 }

@@ -34,13 +34,12 @@ final class Succession {
         }
         for (SortedRows piece : pieces) {
             Sheet sheet = piece.sheet();
-            for (int row = 0; row < sheet.rows(); row++) {
-                int write = piece.firstWrite() + row;
+            for (int row = piece.firstWrite(); row < piece.endWrite(); row++) {
                 boolean isMark = sheet.get(Columns.KIND, row, 0) == Write.Op.MARK_VALUE;
                 if (!isMark && !hasVersion(sheet, row)) {
                     continue;
                 }
-                Turn.Awaited awaited = turn.retries.awaitedBy(write);
+                Turn.Awaited awaited = turn.retries.awaitedBy(row);
                 if (awaited != null && awaited.alone()) {
                     open.forget(piece.print(row));
                 }
@@ -48,14 +47,14 @@ final class Succession {
                 if (failed != null) {
                     open.add(
                             piece.print(row),
-                            new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, write));
+                            new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, row));
                 }
                 long epoch = sheet.get(Columns.EPOCH, row, 0);
                 long seq = sheet.get(Columns.SEQ, row, 0);
                 long fixMillis = sheet.get(Columns.FIX_MILLIS, row, NO_FIX);
                 OpenReports.Earlier earlier = isMark
                         ? open.earlier(piece.print(row))
-                        : open.add(piece.print(row), new OpenReports.Report(epoch, seq, fixMillis, fate, write));
+                        : open.add(piece.print(row), new OpenReports.Report(epoch, seq, fixMillis, fate, row));
                 if (earlier != null) {
                     name(earlier, sheet, row);
                 }

@@ -161,7 +161,7 @@ class PackedRequestsTest {
         var reply = new EncodedReply(request, () -> 0);
         var cut = CutNotice.newBuilder().setSnapshot(NOW_MILLIS * 1000).build();
         List<SortedRows> pieces =
-                packer.pack(request, true, cut, new Packers.Bounds(1000, 1 << 20), writes -> new SortedRows(), reply);
+                packer.pack(request, true, cut, new Packers.Bounds(1000, 1 << 20), new RequestRows(), reply);
         return new Packed(
                 pieces.stream().flatMap(piece -> piece.pick(Masks.ALL).stream()).toList(),
                 pieces.stream()

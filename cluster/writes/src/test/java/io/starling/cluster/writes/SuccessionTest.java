@@ -84,11 +84,11 @@ class SuccessionTest {
                 true,
                 CutNotice.newBuilder().setSnapshot(1000 * NOW_MILLIS).build(),
                 new Packers.Bounds(2, 1 << 20),
-                count -> new SortedRows(),
+                new RequestRows(),
                 new EncodedReply(writes, () -> 0));
         packer.succession.link(pieces, turn, fate);
         return pieces.stream()
-                .flatMap(piece -> IntStream.range(0, piece.writes())
+                .flatMap(piece -> IntStream.range(piece.firstWrite(), piece.endWrite())
                         .mapToObj(row -> piece.sheet().get(column, row)))
                 .toList();
     }
