@@ -1,8 +1,5 @@
 package io.starling.api.rows;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import static io.starling.api.rows.Sheet.ABSENT;
 import static io.starling.api.rows.Sheet.textLength;
@@ -12,6 +9,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.Fields;
 import io.starling.api.Varints;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -107,6 +107,11 @@ public final class FeedPublisher implements ShardWatcher {
     }
 
     @Override
+    public void moved(int shard, int[] moves, int count) {
+        feedOf(shard).history.addMoves(moves, count);
+    }
+
+    @Override
     public void removed(int key, int oldLonE7, int oldLatE7) {
         feedOf(key % Shards.COUNT).history.add(key / Shards.COUNT, History.HAD_PLACE, oldLonE7, oldLatE7);
     }

@@ -133,6 +133,25 @@ final class History {
         end++;
     }
 
+    /** Takes them as {@link ShardWatcher#moved} does. */
+    void addMoves(int[] moves, int count) {
+        for (int from = 0; from < count * CHANGE_INTS; ) {
+            int at = (int) (end % CHUNK_CHANGES) * CHANGE_INTS;
+            if (at == 0) {
+                beginChunk();
+            }
+            int[] chunk = last;
+            int ints = Math.min(count * CHANGE_INTS - from, chunk.length - at);
+            // A chunk was last used seconds ago, and a copy waits for all its memory at once.
+            System.arraycopy(moves, from, chunk, at, ints);
+            for (int i = at; i < at + ints; i += CHANGE_INTS) {
+                chunk[i] = chunk[i] << FLAG_BITS | HAD_PLACE | WAS_PRESENT;
+            }
+            from += ints;
+            end += ints / CHANGE_INTS;
+        }
+    }
+
     /** The changes that were added since the last call applied at this snapshot, which is a later one. */
     void reach(long snapshot) {
         ageMicros += Math.min(snapshot - reached, LONGEST_STEP_MICROS);

@@ -1,5 +1,6 @@
 package io.starling.cluster.feed;
 
+import io.starling.cluster.shards.Shards;
 import io.starling.model.ObjectState;
 
 /**
@@ -18,6 +19,13 @@ public interface ShardWatcher {
      * @param wasPresent whether it had a place just before, which had not expired at the write's snapshot
      */
     void placed(int key, boolean labelsChanged, boolean wasPresent, int oldLonE7, int oldLatE7);
+
+    /** Present objects got reports that left their labels. The array has three ints for each: its slot and its old place. */
+    default void moved(int shard, int[] moves, int count) {
+        for (int at = 0; at < 3 * count; at += 3) {
+            placed(moves[at] * Shards.COUNT + shard, false, true, moves[at + 1], moves[at + 2]);
+        }
+    }
 
     /** An object that had a place, expired or not, was removed. */
     void removed(int key, int oldLonE7, int oldLatE7);

@@ -1,9 +1,5 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.ledger.catalog.Spaces;
-import io.starling.cluster.wire.Step;
-import io.starling.cluster.spaces.Accounts;
-import io.starling.cluster.port.Arrival;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
@@ -16,19 +12,23 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.ledger.catalog.Spaces;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Entries;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.rows.BatchLegend;
 import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.ShardExceptions;
+import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 import java.util.EnumMap;
 import java.util.HexFormat;

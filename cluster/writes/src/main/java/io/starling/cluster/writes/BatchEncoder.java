@@ -144,7 +144,8 @@ final class BatchEncoder {
         for (int place = piece.firstWrite(); place < piece.endWrite(); place++) {
             if (slots[shift + place] == Sheet.ABSENT && ids[place] != Sheet.ABSENT) {
                 long id = ids[place];
-                sheet.setText(Columns.ID, shift + place, piece.sheet().texts(), Sheet.textStart(id), Sheet.textLength(id));
+                sheet.setText(
+                        Columns.ID, shift + place, piece.sheet().texts(), Sheet.textStart(id), Sheet.textLength(id));
             }
         }
     }

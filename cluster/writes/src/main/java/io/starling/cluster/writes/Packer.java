@@ -10,7 +10,6 @@ import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.rows.Handles;
-import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowWriter;
 import io.starling.cluster.rows.SecretHash;
 import io.starling.cluster.wire.CutNotice;
@@ -21,10 +20,8 @@ import io.starling.model.PackedWrites;
 import io.starling.model.SpacePrefix;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Checks one request's writes after another's, and turns them into rows. */
@@ -64,12 +61,7 @@ final class Packer {
      * @param cut the newest, by which fix times are judged
      */
     List<SortedRows> pack(
-            Writes request,
-            boolean live,
-            CutNotice cut,
-            Packers.Bounds bounds,
-            RequestRows into,
-            EncodedReply reply) {
+            Writes request, boolean live, CutNotice cut, Packers.Bounds bounds, RequestRows into, EncodedReply reply) {
         sheet = into.sheet;
         sheet.clear();
         Writes.Reader spelled = (index, bytes, from, to) -> {
@@ -141,7 +133,8 @@ final class Packer {
         for (int index = 0; index < sheet.rows(); index++) {
             if (onlyTagsAreLeft && lists[index] == Sheet.ABSENT) {
                 continue;
-            } else if (packed.isPlain(sheet, index, onlyReports)) {
+            }
+            if (packed.isPlain(sheet, index, onlyReports)) {
                 adopt(request, index, live, cut, reply);
             } else {
                 byte[] bytes = WriteRows.spell(sheet, index).toByteArray();

@@ -55,7 +55,9 @@ final class RequestRows {
             prints = new long[order.length];
         }
         List<SortedRows> pieces = new ArrayList<>(2);
-        for (int from = 0; from < count || pieces.isEmpty(); from += pieces.get(pieces.size() - 1).writes()) {
+        for (int from = 0;
+                from < count || pieces.isEmpty();
+                from += pieces.get(pieces.size() - 1).writes()) {
             pieces.add(nextPiece(from, bounds, secret));
         }
         openPieces.set(pieces.size());

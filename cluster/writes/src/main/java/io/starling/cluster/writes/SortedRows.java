@@ -1,22 +1,15 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.rows.Columns;
-import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
-import io.starling.api.v1.Forget;
 import io.starling.api.v1.Write;
 import io.starling.cluster.rows.BatchLegend;
-import io.starling.cluster.rows.Handles;
-import io.starling.cluster.rows.IdBytes;
 import io.starling.cluster.rows.Row;
-import io.starling.cluster.rows.RowWriter;
-import io.starling.cluster.rows.SecretHash;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.tickets.FailedRow;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

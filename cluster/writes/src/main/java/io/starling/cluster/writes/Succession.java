@@ -45,9 +45,7 @@ final class Succession {
                 }
                 ReportVersion failed = awaited == null ? null : awaited.report();
                 if (failed != null) {
-                    open.add(
-                            piece.print(row),
-                            new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, row));
+                    open.add(piece.print(row), new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, row));
                 }
                 long epoch = sheet.get(Columns.EPOCH, row, 0);
                 long seq = sheet.get(Columns.SEQ, row, 0);

@@ -26,9 +26,15 @@ public final class Applier {
 
     private static final int KEPT_BYTES = 256 << 10;
 
+    /** After so many rows in a row that were not steady, the rest of an entry is not tried. */
+    private static final int MOST_DECLINED = 4;
+
+    private static final int ROWS_PER_UNSTEADY = 16;
+
     public final @Nullable ShardWatcher watcher;
 
     private final Effects effects;
+    private final SteadyReports steady;
     private final EarlierEntries earlier;
     private final Row row = new Row();
     private final RunReader reader = BatchLegend.newReader();
@@ -42,6 +48,10 @@ public final class Applier {
     private int memberCount;
 
     private int applied;
+    private int unsteadyRows;
+
+    /** Whether nearly all rows of the last group were. */
+    private boolean wasSteady;
 
     /** As it was when the slots were guessed. */
     private int shrinks;
@@ -49,6 +59,7 @@ public final class Applier {
     public Applier(@Nullable ShardWatcher watcher) {
         this.watcher = watcher;
         effects = new Effects(watcher);
+        steady = new SteadyReports(watcher);
         earlier = new EarlierEntries(effects);
     }
 
@@ -104,7 +115,8 @@ public final class Applier {
             return;
         }
         shrinks = table.pages.shrinks();
-        group.fetch(table);
+        group.fetch(table, wasSteady);
+        unsteadyRows = 0;
         for (int member = 0, from = 0; member < memberCount; from = ends[member++]) {
             int entry = members[member];
             row.format = entries.format(entry);
@@ -119,6 +131,7 @@ public final class Applier {
             }
             endEntry(table, entries, entry);
         }
+        wasSteady = unsteadyRows * ROWS_PER_UNSTEADY < group.sheet.rows();
         applied += group.sheet.rows();
         memberCount = 0;
         group.sheet.clear();
@@ -126,22 +139,35 @@ public final class Applier {
     }
 
     private void applyRows(Table table, int from, int to) {
-        Sheet sheet = group.sheet;
+        int declined = SteadyReports.suit(table, row) ? 0 : MOST_DECLINED;
         for (int i = from; i < to; i++) {
-            row.read(sheet, i);
-            row.sentFixTime = row.fixTime;
-            row.fixTime = inSnapshotTime(row.fixTime, table);
-            int slot = group.slot(i);
-            if (slot == IdIndex.ABSENT
-                    || sheet.has(BatchLegend.AFTER_SEQ, i)
-                    || table.pages.shrinks() != shrinks
-                    || table.spaces.hasEnded(slot, row)
-                    || !effects.applyUsual(table, slot, row, sheet.texts())) {
-                slot = applyUnusual(table, i, i - from);
+            if (declined < MOST_DECLINED) {
+                int next = steady.apply(table, group.sheet, i, to);
+                declined = next > i ? 0 : declined + 1;
+                i = next;
             }
-            if (!row.byHandle && row.op == Write.Op.UPDATE_VALUE) {
-                effects.exceptions.tellHandle(slot);
+            if (i < to) {
+                unsteadyRows++;
+                applyRow(table, i, i - from);
             }
+        }
+    }
+
+    private void applyRow(Table table, int i, int number) {
+        Sheet sheet = group.sheet;
+        row.read(sheet, i);
+        row.sentFixTime = row.fixTime;
+        row.fixTime = inSnapshotTime(row.fixTime, table);
+        int slot = group.slot(i);
+        if (slot == IdIndex.ABSENT
+                || sheet.has(BatchLegend.AFTER_SEQ, i)
+                || table.pages.shrinks() != shrinks
+                || table.spaces.hasEnded(slot, row)
+                || !effects.applyUsual(table, slot, row, sheet.texts())) {
+            slot = applyUnusual(table, i, number);
+        }
+        if (!row.byHandle && row.op == Write.Op.UPDATE_VALUE) {
+            effects.exceptions.tellHandle(slot);
         }
     }
 
@@ -159,6 +185,8 @@ public final class Applier {
         if (sheet.has(BatchLegend.AFTER_SEQ, i) && wouldOvertake(table, i)) {
             effects.exceptions.beginRow(number);
             effects.exceptions.refuseToOvertake();
+        } else if (row.byHandle) {
+            effects.apply(table, number, row, sheet.texts(), (int) sheet.get(Columns.HANDLE, i));
         } else {
             effects.apply(table, number, row, sheet.texts());
         }

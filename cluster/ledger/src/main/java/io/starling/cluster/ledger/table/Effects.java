@@ -34,7 +34,11 @@ final class Effects {
 
     /** Applies the entry's row with this number, which lies in these bytes. */
     void apply(Table table, int number, Row row, byte[] bytes) {
-        int slot = table.index.find(bytes, row.idOffset, row.idLength);
+        apply(table, number, row, bytes, table.index.find(bytes, row.idOffset, row.idLength));
+    }
+
+    /** The same for the slot that its id has, or {@link IdIndex#ABSENT}. */
+    void apply(Table table, int number, Row row, byte[] bytes, int slot) {
         exceptions.beginRow(number);
         try {
             Malformed.unless(row.isInRange(), "a field is out of range");

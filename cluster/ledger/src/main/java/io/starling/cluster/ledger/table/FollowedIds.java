@@ -72,6 +72,10 @@ public final class FollowedIds {
         }
     }
 
+    boolean hasAny() {
+        return !slots.isEmpty();
+    }
+
     void onWritten(int slot) {
         if (slots.get(slot)) {
             written.add(slot);

@@ -271,6 +271,26 @@ final class ObjectRecord {
         LONG.set(page, at + SPEED, pair(row.speedMicros, row.headingE7));
     }
 
+    /** Whether it is present, has this state but for these bits, and the version before this one. */
+    static boolean isJustBefore(byte[] page, int at, long epoch, long seq, int state, int freeBits, long snapshot) {
+        return ((getLong(page, at + SEQ) + 1 - seq)
+                                | (getLong(page, at + EPOCH) ^ epoch)
+                                | ((page[at + STATE] ^ state) & ~freeBits & 0xFF))
+                        == 0
+                && getLong(page, at + EXPIRES) > snapshot;
+    }
+
+    /** As {@link #place}, for a record that {@link #isJustBefore} the report. A fix time of -1 is none. */
+    static void advance(
+            byte[] page, int at, int state, long applied, long fixTime, long expires, long place, long motion) {
+        LONG.set(page, at + SEQ, getLong(page, at + SEQ) + 1);
+        LONG.set(page, at + APPLIED, applied);
+        LONG.set(page, at + EXPIRES, expires);
+        LONG.set(page, at + LON, place);
+        LONG.set(page, at + SPEED, motion);
+        LONG.set(page, at + STATE, (fixTime + 1) << 16 | page[at + ID_LENGTH] << 8 | state);
+    }
+
     void unplace(Row row, long applied, int bits) {
         setOrder(page, at, row, applied, REMOVED | bits, 0);
     }
@@ -384,7 +404,7 @@ final class ObjectRecord {
         LONG.set(page, at + STATE, fixTimeField << 16 | page[at + ID_LENGTH] << 8 | state);
     }
 
-    private static long pair(int first, int second) {
+    static long pair(int first, int second) {
         return (long) second << Integer.SIZE | Integer.toUnsignedLong(first);
     }
 

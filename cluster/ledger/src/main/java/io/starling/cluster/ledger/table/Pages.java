@@ -70,6 +70,10 @@ final class Pages implements IdIndex.Names {
         }
     }
 
+    boolean isImaged() {
+        return imaged;
+    }
+
     /** Keeps these first slots as they are now, until {@link #drop}. */
     KeptRecords keep(int slots) {
         var image = new KeptRecords(this, slots);
@@ -91,6 +95,25 @@ final class Pages implements IdIndex.Names {
             int stride = strides[slots[i] >>> CHUNK_BITS];
             int at = (slots[i] & (CHUNK_SLOTS - 1)) * stride;
             sum += chunk[at] + chunk[at + ObjectRecord.ID] + chunk[at + stride - 1];
+        }
+        return sum;
+    }
+
+    /** The same for handles, which may be wrong or absent. Those that stand for no memory get {@link IdIndex#ABSENT} as their slot. */
+    int touch(long[] handles, int count, int[] slots) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            long chunk = handles[i] >>> CHUNK_BITS;
+            int place = (int) handles[i] & (CHUNK_SLOTS - 1);
+            if (chunk < capacities.length && place < capacities[(int) chunk]) {
+                byte[] records = chunks[(int) chunk];
+                int stride = strides[(int) chunk];
+                int at = place * stride;
+                sum += records[at] + records[at + ObjectRecord.ID] + records[at + stride - 1];
+                slots[i] = (int) handles[i];
+            } else {
+                slots[i] = IdIndex.ABSENT;
+            }
         }
         return sum;
     }

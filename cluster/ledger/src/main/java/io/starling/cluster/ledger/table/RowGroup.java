@@ -17,6 +17,7 @@ final class RowGroup {
     private int[] slots = {};
     private int[] hashes = {};
     private int[] guesses = {};
+    private int[] namedRows = {};
     private int[] numbers = {};
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
@@ -27,29 +28,31 @@ final class RowGroup {
         return slots[row];
     }
 
-    /** Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once. */
-    void fetch(Table table) {
+    /**
+     * Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once.
+     *
+     * @param steady whether so few rows are likely to need their versions that to look for those would take longer
+     */
+    void fetch(Table table, boolean steady) {
         int count = sheet.rows();
         if (slots.length < count) {
             slots = new int[2 * count];
             hashes = slots.clone();
             guesses = slots.clone();
+            namedRows = slots.clone();
             numbers = slots.clone();
         }
-        int sum = guessSlots(table, count);
-        int known = 0;
-        for (int row = 0; row < count; row++) {
-            numbers[known] = slots[row];
-            known += ~slots[row] >>> 31;
+        int sum = table.pages.touch(sheet.column(Columns.HANDLE), count, slots);
+        if (sheet.uses(Columns.ID) || !sheet.uses(Columns.HANDLE)) {
+            sum += guessSlots(table, count);
         }
-        sum += table.pages.touch(numbers, known);
         if (!table.fields.reported.isEmpty()) {
-            sum += table.fields.reported.touch(numbers, known);
+            sum += table.fields.reported.touch(numbers, findKnown(slots, count));
         }
-        if (table.versions.hasTagsBehind()) {
+        if (!steady && table.versions.hasTagsBehind()) {
             sum += table.versions.touchTags(numbers, findLeavingTags(table, count));
         }
-        if (table.versions.trails.bytes() > 0) {
+        if (!steady && table.versions.trails.bytes() > 0) {
             sum += table.versions.trails.touch(numbers, findSkipping(table, count));
         }
         if (sheet.uses(Columns.LIST) && table.labelSets.areMany()) {
@@ -71,11 +74,16 @@ final class RowGroup {
         for (int row = from; row < to; row++) {
             if (handles[row] != Sheet.ABSENT) {
                 int slot = slotOf(handles[row], pages);
-                int length = slot == IdIndex.ABSENT ? 0 : pages.idLength(slot);
+                if (slot == IdIndex.ABSENT) {
+                    return false;
+                }
+                byte[] page = pages.chunk(slot);
+                int at = pages.at(slot);
+                int length = page[at + ObjectRecord.ID_LENGTH];
                 if (length == 0) {
                     return false;
                 }
-                check = Handles.extend(check, prints.longOf(pages.idBytes(slot), pages.idOffset(slot), length));
+                check = Handles.extend(check, prints.longOf(page, at + ObjectRecord.ID, length));
                 any = true;
             }
         }
@@ -95,21 +103,33 @@ final class RowGroup {
         return handle >>> 31 == 0 && pages.takesMemory((int) handle) ? (int) handle : IdIndex.ABSENT;
     }
 
+    /** For the rows without a handle. */
     private int guessSlots(Table table, int count) {
         long[] handles = sheet.column(Columns.HANDLE);
         int named = 0;
         for (int row = 0; row < count; row++) {
             if (handles[row] == Sheet.ABSENT) {
                 long id = sheet.get(Columns.ID, row, 0);
+                namedRows[named] = row;
                 hashes[named++] = table.index.hash(sheet.texts(), textStart(id), textLength(id));
             }
         }
         int sum = table.index.touch(hashes, named);
         table.index.guess(hashes, named, guesses, numbers);
-        for (int row = 0, next = 0; row < count; row++) {
-            slots[row] = handles[row] == Sheet.ABSENT ? guesses[next++] : slotOf(handles[row], table.pages);
+        for (int i = 0; i < named; i++) {
+            slots[namedRows[i]] = guesses[i];
         }
-        return sum;
+        return sum + table.pages.touch(numbers, findKnown(guesses, named));
+    }
+
+    /** Lists those that are not absent. Returns how many. */
+    private int findKnown(int[] some, int count) {
+        int known = 0;
+        for (int i = 0; i < count; i++) {
+            numbers[known] = some[i];
+            known += ~some[i] >>> 31;
+        }
+        return known;
     }
 
     /** Lists the slots whose row is their first without tags, and so must store the tags' version. Returns how many. */

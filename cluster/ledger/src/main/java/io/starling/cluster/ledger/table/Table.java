@@ -321,6 +321,11 @@ public final class Table implements ShardWatcher.Contents {
         followed.onWritten(slot);
     }
 
+    /** If not, {@link #beforeChange} does nothing. */
+    boolean announcesChanges() {
+        return pages.isImaged() || followed.hasAny();
+    }
+
     void beginEntries(long committed, @Nullable ShardWatcher watcher) {
         reach(committed, watcher);
         fences.beginRows();

@@ -127,6 +127,11 @@ public final class TableSpaces {
         changedAt = table.snapshot;
     }
 
+    /** If not, no object {@link #hasEnded}. */
+    boolean mayHaveDeleted() {
+        return mayHaveDeleted;
+    }
+
     /** Whether the row is to be refused since the object in this slot is of a deleted space. */
     boolean hasEnded(int slot, Row row) {
         return mayHaveDeleted && row.follows(RowRule.DELETED_AT_ONCE) && catalog.isDeletedBy(of(slot), step);

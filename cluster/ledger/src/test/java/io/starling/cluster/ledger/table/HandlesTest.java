@@ -17,9 +17,11 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.rows.GrowthLimit;
 import io.starling.cluster.rows.Handles;
+import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowResult;
 import io.starling.cluster.rows.RowWriter;
 import io.starling.cluster.rows.SecretHash;
@@ -66,6 +68,60 @@ class HandlesTest {
         assertThat(used).isGreaterThan(1000);
         assertThat(table.slots()).isEqualTo(byId.slots());
         assertThat(table.heard).isEqualTo(byId.heard);
+    }
+
+    /** Only rows with a handle can take the way of {@link SteadyReports}. Each report here is at most a few traits from it. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void soDoesASteadyReportOrOneThatNearlyIs(long seed) {
+        var random = new SplittableRandom(seed);
+        var byId = new TestTable();
+        takeStep(new Catalog(), Level.SEVEN, CommonRow.newBuilder());
+        assertThat(SteadyReports.suit(table.table, new Row())).isTrue();
+        long[] seqs = new long[6];
+        for (int step = 1; step < 1000; step++) {
+            table.snapshot += random.nextLong(1, SECOND);
+            byId.snapshot = table.snapshot;
+            List<Write> writes = new ArrayList<>();
+            Map<String, Integer> handles = new HashMap<>();
+            for (int car : random.ints(4, 0, seqs.length).toArray()) {
+                seqs[car] += random.nextInt(12) > 0 ? 1 : random.nextInt(seqs[car] == 0 ? 0 : -1, 3);
+                writes.add(nearlySteady(car, step / 400, seqs[car], random));
+                handles.put("car" + car, slotOf("car" + car));
+            }
+            handles.values().removeIf(slot -> slot == IdIndex.ABSENT);
+
+            assertThat(table.apply(writes, entry(handles, writes))).isEqualTo(byId.apply(writes));
+            assertThat(TableImage.partsOf(table.table)).isEqualTo(TableImage.partsOf(byId.table));
+        }
+        assertThat(table.heard).isEqualTo(byId.heard);
+    }
+
+    private Write nearlySteady(int car, int epoch, long seq, SplittableRandom random) {
+        var write = Write.newBuilder().setId("car" + car).setEpoch(epoch).setSeq(seq);
+        if (random.nextInt(60) == 0) {
+            return write.setOp(Write.Op.REMOVE).build();
+        }
+        write.setLon(random.nextDouble(-180, 180)).setLat(random.nextDouble(-90, 90));
+        if (random.nextInt(12) > 0) {
+            write.setSpeed(random.nextDouble(50));
+        }
+        if (random.nextBoolean()) {
+            write.setHeading(random.nextDouble(360));
+        }
+        if (random.nextBoolean()) {
+            write.setTtlSeconds(random.nextInt(1, 8));
+        }
+        if (car % 2 == 0 && random.nextInt(12) > 0) {
+            write.setFixTime(table.snapshot / 1000 + random.nextInt(-1500, 100));
+        }
+        if (random.nextInt(12) < (car < 3 ? 11 : 1)) {
+            write.getTagsBuilder().addValues(random.nextInt(12) > 0 ? "free" : "busy");
+        }
+        if (random.nextInt(40) == 0) {
+            write.getFieldsBuilder().putValues("battery", random.nextInt(100));
+        }
+        return write.build();
     }
 
     @Test
