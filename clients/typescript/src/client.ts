@@ -4,6 +4,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Backlog } from './backlog.js';
 import { Events, change, parseLines, type Fence, type FenceOp, type FenceResult } from './fences.js';
 import { parse, parseBytes, type Encoded } from './json.js';
+import type { WatchList } from './listing.js';
 import { StarlingError, Unanswered, Unsent, isUnsettled, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
 import { Nodes, hasLasted, type Attempt } from './nodes.js';
@@ -129,6 +130,16 @@ export class Starling {
   /** For `for await`. It begins after a cursor, at 'now', or else with the oldest event that is kept. */
   events(channel: string, after?: string): Events {
     return new Events(this.#nodes, channel, after);
+  }
+
+  /** The space's standing queries, of all callers, dearest first. This and the next need an admin. */
+  async listWatches(limit = 20): Promise<WatchList> {
+    return (await this.#read<WatchList>(`/v1/watches?limit=${limit}`))!;
+  }
+
+  /** Ends one by its id in that list, if it is still there. */
+  async endWatch(id: string): Promise<void> {
+    await this.#fetch(`/v1/watches/${encodeURIComponent(id)}`, undefined, 'DELETE');
   }
 
   /** All spaces by name, with their use. This and the next two need an admin token without a space. */

@@ -1,6 +1,7 @@
 /** A client for Starling. Operations and queries are the JSON of the HTTP interface. */
 export { Starling, type Options } from './client.js';
 export type { Events, Fence, FenceEvent, FenceOp, FenceResult } from './fences.js';
+export type { ListedWatch, WatchList } from './listing.js';
 export { StarlingError } from './messages.js';
 export type {
   Counter,

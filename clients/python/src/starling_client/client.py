@@ -10,6 +10,7 @@ from .arguments import copies_arguments
 from .backlog import Backlog
 from .calls import Calls
 from .fences import Events, FenceOp, FenceResult, change
+from .listing import WatchList
 from .messages import (
     Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_member)
 from .nodes import Nodes
@@ -128,6 +129,14 @@ class Starling:
     def events(self, channel: str, after: str | None = None) -> Events:
         """For `async for`. It begins after a cursor, at "now", or else with the oldest event that is kept."""
         return Events(self._nodes, channel, after)
+
+    async def list_watches(self, limit: int = 20) -> WatchList:
+        """The space's standing queries, of all callers, dearest first. This and the next need an admin."""
+        return cast(WatchList, await self._read(f"/v1/watches?{urlencode({'limit': limit})}", None))
+
+    async def end_watch(self, id: str) -> None:
+        """Ends one by its id in that list, if it is still there."""
+        await self._fetch(f"/v1/watches/{quote(id, safe='')}", None, "DELETE")
 
     async def spaces(self) -> list[Space]:
         """All spaces by name, with their use. This and the next two need an admin token without a space."""

@@ -1,5 +1,6 @@
 package io.starling.cli;
 
+import io.starling.cli.remote.WatchesCommand;
 import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
@@ -102,6 +103,7 @@ public final class Main {
                 SpacesCommand.class,
                 MapsCommand.class,
                 SourcesCommand.class,
+                WatchesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,
                 ForgetCommand.class,

@@ -1,5 +1,9 @@
 package io.starling.client;
 
+import io.starling.api.v1.EndWatchReply;
+import io.starling.api.v1.EndWatchRequest;
+import io.starling.api.v1.ListWatchesRequest;
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
@@ -190,6 +194,18 @@ public final class StarlingClient implements AutoCloseable {
      */
     public StandingQuery watch(String name, Query query, boolean moves, WatchListener listener) {
         return watchers.watch(name, query, moves, listener);
+    }
+
+    /** Up to 500 of the space's standing queries, of all callers, dearest first. This and the next need an admin. */
+    public CompletableFuture<WatchList> listWatches(int limit) {
+        var request = ListWatchesRequest.newBuilder().setLimit(limit).build();
+        return calls.call(StarlingGrpc.getListWatchesMethod(), request, StarlingClient::only);
+    }
+
+    /** Ends one by its id in that list. Fails with {@code NOT_FOUND} if it has gone, even by an attempt of this call. */
+    public CompletableFuture<EndWatchReply> endWatch(String id) {
+        var request = EndWatchRequest.newBuilder().setId(id).build();
+        return calls.call(StarlingGrpc.getEndWatchMethod(), request, StarlingClient::only);
     }
 
     /** One for each watch thread. They show a slow listener, and how far each stream lags. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import io.starling.api.v1.WatchList;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
@@ -19,6 +20,12 @@ public interface QueryPort {
     void queryAll(List<Query> queries, Reply<List<Answers>> reply);
 
     Stream open(Subscriber subscriber);
+
+    /** The space's dearest standing queries, from all gateways. Like the next, it throws {@link BadInput} below level 7. */
+    void listWatches(int limit, Reply<WatchList> reply);
+
+    /** Replies whether there was a standing query with this id. */
+    void endWatch(String id, Reply<Boolean> reply);
 
     /** Empty while the node is ready. Any thread may ask. */
     Optional<Unready> unready();
@@ -55,6 +62,16 @@ public interface QueryPort {
 
         /** Whether it may be told the ids of other callers' late writes. */
         default boolean isShownIds() {
+            return false;
+        }
+
+        /** The name that it has given itself, if any. */
+        default String client() {
+            return "";
+        }
+
+        /** Whether it is sure to understand a receipt with {@code ends}. */
+        default boolean knowsEnds() {
             return false;
         }
 

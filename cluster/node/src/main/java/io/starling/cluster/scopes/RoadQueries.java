@@ -1,5 +1,6 @@
 package io.starling.cluster.scopes;
 
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.MapPort;
@@ -79,6 +80,16 @@ final class RoadQueries implements QueryPort {
     @Override
     public Stream open(Subscriber subscriber) {
         return regions.open(subscriber);
+    }
+
+    @Override
+    public void listWatches(int limit, Reply<WatchList> reply) {
+        regions.listWatches(limit, reply);
+    }
+
+    @Override
+    public void endWatch(String id, Reply<Boolean> reply) {
+        regions.endWatch(id, reply);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.starling.cluster.scopes;
 
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
@@ -46,6 +47,16 @@ final class SpaceQueries implements QueryPort {
     @Override
     public QueryPort.Stream open(QueryPort.Subscriber subscriber) {
         return gateway.open(account, subscriber);
+    }
+
+    @Override
+    public void listWatches(int limit, Reply<WatchList> reply) {
+        spaces.objection(account).ifPresentOrElse(reply::unavailable, () -> gateway.polls().list(account.number, limit, reply));
+    }
+
+    @Override
+    public void endWatch(String id, Reply<Boolean> reply) {
+        spaces.objection(account).ifPresentOrElse(reply::unavailable, () -> gateway.polls().end(account.number, id, reply));
     }
 
     @Override

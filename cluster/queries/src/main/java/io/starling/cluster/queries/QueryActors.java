@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Query;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -81,8 +82,22 @@ public final class QueryActors implements QueryPort {
     }
 
     @Override
+    public void listWatches(int limit, Reply<WatchList> reply) {
+        polls().list(ofDefault.number, limit, reply);
+    }
+
+    @Override
+    public void endWatch(String id, Reply<Boolean> reply) {
+        polls().end(ofDefault.number, id, reply);
+    }
+
+    @Override
     public Optional<Unready> unready() {
         return first().unready();
+    }
+
+    public WatchPolls polls() {
+        return first().polls;
     }
 
     public FenceReads fences() {

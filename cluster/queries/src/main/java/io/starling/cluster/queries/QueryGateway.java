@@ -58,6 +58,7 @@ final class QueryGateway implements Actor {
     private static final long IDLE_NANOS = 10 * REPORT_NANOS;
 
     final Env env;
+    final WatchPolls polls;
 
     private final Timeline timeline;
     private final OverdueWarnings warnings;
@@ -103,6 +104,7 @@ final class QueryGateway implements Actor {
         oneShots = new OneShots(env, timeline, barrier, plans, commons);
         batches = new Batches(env, timeline, barrier, plans, oneShots, commons);
         fences = new FenceReads(env, timeline, barrier, commons.heapBytes);
+        polls = new WatchPolls(env, mailbox, timeline, streams, commons.actors);
         strain = new Strain(env.nanos());
         reporter = reports.reporter(env, commons.actor);
         reportedNanos = env.nanos();
@@ -159,6 +161,11 @@ final class QueryGateway implements Actor {
                 timeline.lists.onList(from, message.getLate());
                 newsDue = true;
             }
+            case WATCH_POLL -> {
+                polls.onPoll(from, message.getWatchPoll());
+                newsDue = true;
+            }
+            case WATCH_POLL_ANSWER -> polls.onAnswer(from.node(), message.getWatchPollAnswer());
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {
                 if (message.getLedger().hasFences()) {
@@ -248,6 +255,7 @@ final class QueryGateway implements Actor {
         hosts.onView(view, plans);
         follows.onView(view);
         fences.onView(view);
+        polls.onView(view);
     }
 
     private void onCut(Cut cut) {

@@ -1,5 +1,9 @@
 package io.starling.server.api.grpc;
 
+import io.starling.model.WatchLists;
+import io.starling.api.v1.EndWatchReply;
+import io.starling.api.v1.EndWatchRequest;
+import io.starling.api.v1.ListWatchesRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
@@ -163,6 +167,8 @@ public final class GrpcService {
                         StarlingGrpc.getWatchMethod(),
                         Role.READ,
                         start -> new WatchCall(start).open(start.ports().queries())),
+                unary(StarlingGrpc.getListWatchesMethod(), Role.ADMIN, GrpcService::listWatches),
+                unary(StarlingGrpc.getEndWatchMethod(), Role.ADMIN, GrpcService::endWatch),
                 method(StarlingGrpc.getExportMethod(), Role.ADMIN, ExportCall::new),
                 method(
                         StarlingGrpc.getVouchMethod(),
@@ -262,6 +268,22 @@ public final class GrpcService {
                 answer(call, DeleteMapReply.getDefaultInstance());
             } else {
                 call.fail(Status.NOT_FOUND, MapRules.unknown(request.getName()));
+            }
+        }));
+    }
+
+    private static void listWatches(ListWatchesRequest request, Call<?> call) {
+        int limit = WatchLists.limit(Integer.toUnsignedLong(request.getLimit()));
+        call.scope.ports.queries().listWatches(limit, call.reply(list -> answer(call, list)));
+    }
+
+    private static void endWatch(EndWatchRequest request, Call<?> call) {
+        WatchLists.checkId(request.getId());
+        call.scope.ports.queries().endWatch(request.getId(), call.reply(existed -> {
+            if (existed) {
+                answer(call, EndWatchReply.getDefaultInstance());
+            } else {
+                call.fail(Status.NOT_FOUND, WatchLists.unknown(request.getId()));
             }
         }));
     }

@@ -82,6 +82,11 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     @Override
+    public String client() {
+        return scope.client;
+    }
+
+    @Override
     public boolean isShownIds() {
         return scope.isShownIds();
     }

@@ -163,6 +163,9 @@ final class Routes {
         if (path.startsWith(MapCalls.ONE)) {
             return MapCalls.route(method, path.substring(MapCalls.ONE.length()));
         }
+        if (path.startsWith(WatchListCalls.ONE)) {
+            return WatchListCalls.end(path.substring(WatchListCalls.ONE.length()));
+        }
         if (path.startsWith(FENCES)) {
             return new Route(GET, Role.READ, exchange -> FenceCalls.fence(exchange, path.substring(FENCES.length())));
         }
@@ -214,6 +217,7 @@ final class Routes {
                 posted
                         ? new Route(POST, Role.WRITE, FenceCalls::save)
                         : new Route(GET, Role.READ, FenceCalls::forwarders);
+            case WatchListCalls.LIST -> WatchListCalls.list();
             case MapCalls.LIST -> new Route(GET, Role.READ, MapCalls::list);
             case "/v1/spaces" -> new Route(GET, Role.OPERATOR, SpaceCalls::list);
             case "/v1/init" -> new Route(POST, Role.OPERATOR, operator::init);
@@ -230,7 +234,7 @@ final class Routes {
                             "there is nothing at " + BadInput.quote(path)
                                     + "; the paths are /v1/write, /v1/waiting, /v1/sources, /v1/query, /v1/queries,"
                                     + " /v1/watch, /v1/objects/ID, /v1/fences, /v1/events, /v1/forwarders, /v1/spaces,"
-                                    + " /v1/maps, /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
+                                    + " /v1/maps, /v1/watches, /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }
                 yield new Route(GET, null, file);
             }

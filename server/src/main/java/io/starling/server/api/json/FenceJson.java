@@ -1,5 +1,6 @@
 package io.starling.server.api.json;
 
+import io.starling.api.v1.Filter;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.Fields;
@@ -134,12 +135,7 @@ public final class FenceJson {
             area(fence.getWithin(), out.add(key("within")));
         }
         if (fence.getFilter().getSerializedSize() > 0) {
-            int open = out.add(key("filter")).size();
-            texts("all", fence.getFilter().getAllList(), out);
-            texts("any", fence.getFilter().getAnyList(), out);
-            texts("none", fence.getFilter().getNoneList(), out);
-            ranges(fence.getFilter().getWhereList(), out);
-            out.add('}').array()[open] = '{';
+filter(fence.getFilter(), out);
         }
         if (fence.getLeaveAfterSeconds() != 0) {
             out.add(key("leaveAfterSeconds")).add(number(fence.getLeaveAfterSeconds()));
@@ -150,7 +146,20 @@ public final class FenceJson {
         out.add(ascii(fence.getCross() ? ",\"cross\":true}\n" : "}\n"));
     }
 
-    private static void area(Area area, ByteBuilder out) {
+    /** Writes the field of one that is not empty. */
+    static void filter(Filter filter, ByteBuilder out) {
+            int open = out.add(key("filter")).size();
+            texts("all", filter.getAllList(), out);
+            texts("any", filter.getAnyList(), out);
+            texts("none", filter.getNoneList(), out);
+            ranges(filter.getWhereList(), out);
+            if (filter.hasMaxAgeSeconds()) {
+ out.add(key("maxAgeSeconds")).add(number(filter.getMaxAgeSeconds()));
+}
+out.add('}').array()[open] = '{';
+}
+
+    static void area(Area area, ByteBuilder out) {
         Consumer<Polygon> polygon = each -> array(each.getRingsCount(), out, r -> {
             List<Double> ring = each.getRings(r).getLonLatList();
             array(ring.size() / 2, out, corner -> array(2, out, i -> out.add(number(ring.get(2 * corner + i)))));
@@ -182,13 +191,13 @@ public final class FenceJson {
         }
     }
 
-    private static void texts(String name, List<String> texts, ByteBuilder out) {
+    static void texts(String name, List<String> texts, ByteBuilder out) {
         if (!texts.isEmpty()) {
             array(texts.size(), out.add(key(name)), i -> out.quoted(texts.get(i)));
         }
     }
 
-    private static void array(int count, ByteBuilder out, IntConsumer element) {
+    static void array(int count, ByteBuilder out, IntConsumer element) {
         for (int i = 0; i < count; i++) {
             out.add(i == 0 ? '[' : ',');
             element.accept(i);
@@ -196,11 +205,11 @@ public final class FenceJson {
         out.add(']');
     }
 
-    private static byte[] number(double value) {
+    static byte[] number(double value) {
         return ascii(BigDecimal.valueOf(value).stripTrailingZeros().toPlainString());
     }
 
-    private static byte[] key(String name) {
+    static byte[] key(String name) {
         return ascii(",\"" + name + "\":");
     }
 
@@ -210,7 +219,7 @@ public final class FenceJson {
                 .toArray(byte[][]::new);
     }
 
-    private static String word(Enum<?> choice) {
+    static String word(Enum<?> choice) {
         return choice.name().toLowerCase(Locale.ROOT);
     }
 }

@@ -169,6 +169,16 @@ public final class WatchStream implements QueryPort.Subscriber {
     }
 
     @Override
+    public String client() {
+        return exchange.scope().client;
+    }
+
+    @Override
+    public boolean knowsEnds() {
+        return true;
+    }
+
+    @Override
     public boolean isShownIds() {
         return exchange.scope().isShownIds();
     }

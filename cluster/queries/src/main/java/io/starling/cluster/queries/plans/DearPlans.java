@@ -22,14 +22,14 @@ final class DearPlans {
     private static final long HALVING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A byte of traffic takes about 2 ns, and the counts hold about 0.75 s of it. */
-    private static final double LOAD_PER_BYTE = 2e-9 / 0.75;
+    static final double LOAD_PER_BYTE = 2e-9 / 0.75;
 
     private static final double LEAST_NAMED_LOAD = 0.002;
 
     /** One part is looked at for this much load, so cheap ones are hardly read. */
     private static final double LOAD_PER_SAMPLE = LEAST_NAMED_LOAD / 4;
 
-    private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A part's id, and the share of the gateway's thread that its changes take. */
     record Cost(long part, double load) {}

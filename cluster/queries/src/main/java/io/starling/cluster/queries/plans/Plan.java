@@ -182,6 +182,10 @@ public abstract class Plan {
         return search.moves || search.isNearest() || search.byIds != null;
     }
 
+    public final boolean isResting() {
+        return state() == State.RESTING;
+    }
+
     /** What it is called in the status. */
     protected abstract String name();
 

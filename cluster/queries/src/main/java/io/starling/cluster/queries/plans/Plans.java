@@ -40,6 +40,8 @@ public final class Plans implements Hosts.Listener {
     /** Any thread may use it. */
     public final Searches searches;
 
+    public final Costs costs;
+
     private final Env env;
     private final Hosts hosts;
     private final Timeline timeline;
@@ -68,6 +70,7 @@ public final class Plans implements Hosts.Listener {
         publisher = new Publisher(placer, reach, migration::mayNarrow);
         resting = new Resting(hosts, placer, publisher);
         dear = new DearPlans(table, env.nanos());
+        costs = new Costs(table);
         idQueries = new IdQueries(follows);
     }
 
@@ -148,6 +151,14 @@ public final class Plans implements Hosts.Listener {
         idQueries.close(plan);
         placer.untie(plan);
         placer.clear(plan, Plan.State.IDLE);
+    }
+
+    /** Closes it once its reader has had what changes it can get. */
+    public void halt(Plan plan) {
+        if (plan.isPlaced() && plan.search.byIds == null) {
+            publisher.interrupt(plan, Upset.MOVED);
+        }
+        close(plan);
     }
 
     /** Moves a part of a one-shot query that still waits for a late host to a twin that is ahead. */
@@ -264,6 +275,7 @@ public final class Plans implements Hosts.Listener {
         resting.review(load, env.nanos());
         idQueries.review(env.nanos(), this::resume);
         dear.tick(env.nanos());
+        costs.tick(env.nanos());
         placer.tidy();
         publisher.tidy(timeline.newest() - UNTIDY_MICROS);
     }
@@ -325,7 +337,10 @@ public final class Plans implements Hosts.Listener {
             return;
         }
         switch (notice.kind) {
-            case DEAR -> dear.note(table.plan(part), notice.load, env.nanos());
+            case DEAR -> {
+                dear.note(table.plan(part), notice.load, env.nanos());
+                costs.onDear(notice.part, notice.load, env.nanos());
+            }
             case EVICTED -> giveWay(part, Resting.Cause.HOST_TIME, notice.load);
             case REFUSED ->
                 giveWay(

@@ -53,6 +53,7 @@ final class Resting {
         private final Cause cause;
         private final Route route;
         private final double load;
+        final double measuredLoad;
         private final long restNanos;
 
         /** When its rest may end, and then when it did. */
@@ -62,6 +63,7 @@ final class Resting {
             this.cause = cause;
             this.route = route;
             this.load = Math.min(load, MOST_AWAITED_LOAD);
+            measuredLoad = load;
             this.restNanos = restNanos;
             endNanos = nowNanos + restNanos;
         }

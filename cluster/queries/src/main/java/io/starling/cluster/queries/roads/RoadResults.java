@@ -61,6 +61,10 @@ public final class RoadResults {
         }
     }
 
+    public String mapOf(int number) {
+        return groupOf(number).basis.name();
+    }
+
     public void remove(int number) {
         if (has(number)) {
             Group group = groupOf(number);

@@ -88,6 +88,11 @@ final class Eager implements Progression {
     }
 
     @Override
+    public boolean isStale(int number) {
+        return toldStale.get(number);
+    }
+
+    @Override
     public int staleQueries() {
         return toldStale.cardinality();
     }

@@ -136,6 +136,11 @@ final class InOrder implements Progression {
     }
 
     @Override
+    public boolean isStale(int number) {
+        return excepted.get(number);
+    }
+
+    @Override
     public int staleQueries() {
         return excepted.cardinality();
     }

@@ -22,6 +22,9 @@ sealed interface Progression permits InOrder, Eager {
     /** How many queries the subscriber has been told are stale by themselves. */
     int staleQueries();
 
+    /** Whether it is one of those. */
+    boolean isStale(int number);
+
     /** The newest snapshot of a progress. */
     long snapshot();
 }

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.streams;
 
+import java.util.Optional;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.StaleCause;
@@ -173,6 +174,13 @@ final class Staleness {
         }
         told.clear(number);
         return null;
+    }
+
+    /** The spot for which the subscriber takes the query to be stale. */
+    Optional<Spot> spotOf(int number, long snapshot) {
+        return touches == null || leave == null || !told.get(number)
+                ? Optional.empty()
+                : Optional.ofNullable(touches.spotOf(number, snapshot, leave.dueNanos()));
     }
 
     StaleCause causeOf(Spot spot) {

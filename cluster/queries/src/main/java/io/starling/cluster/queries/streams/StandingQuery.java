@@ -12,15 +12,22 @@ final class StandingQuery extends Plan {
 
     final WatchStream stream;
 
+    /** Tells it from the queries that have had its number before. */
+    final int serial;
+
+    /** An admin has ended it, and its subscriber cannot be told. So it stays, idle and stale. */
+    boolean silenced;
+
     /** The subscriber has had a whole result, so progress speaks for the query. */
     private boolean answered;
 
     /** The last change that the subscriber had was a piece. */
     private boolean inPieces;
 
-    StandingQuery(WatchStream stream, int number, String name, Request request) {
+    StandingQuery(WatchStream stream, int number, int serial, String name, Request request) {
         super(stream, number, request, false);
         this.stream = stream;
+        this.serial = serial;
         this.name = name;
     }
 
@@ -29,6 +36,11 @@ final class StandingQuery extends Plan {
         stream.answered -= answered ? 1 : 0;
         answered = false;
         inPieces = false;
+        silenced = false;
+    }
+
+    boolean isAnswered() {
+        return answered;
     }
 
     @Override

@@ -50,7 +50,12 @@ public final class Streams {
     private static final int HEAP_PARTS_FOR_OPERATIONS = 8;
     private static final int HEAP_PARTS_FOR_HELD_RESULTS = 16;
 
+    public final Roll roll;
     final Mailbox mailbox;
+
+    /** How many streams and queries it has had. */
+    int serials;
+
     final Searches searches;
     final Atlas atlas;
     final MapChanges mapChanges;
@@ -90,6 +95,7 @@ public final class Streams {
                 plans,
                 commons.room(Commons.Room.STANDING_QUERIES, env.room(), HEAP_PARTS_FOR_QUERIES),
                 commons.count(Commons.Count.STANDING_QUERIES));
+        roll = new Roll(env, open, plans, watches);
         atlas = commons.atlas;
         mapChanges = new MapChanges(atlas, plans, watches, env.nanos());
         long resultBytes = commons.heapBytes / HEAP_PARTS_FOR_HELD_RESULTS;

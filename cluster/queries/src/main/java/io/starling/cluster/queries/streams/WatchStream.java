@@ -1,5 +1,10 @@
 package io.starling.cluster.queries.streams;
 
+import java.util.function.Consumer;
+import java.util.Optional;
+import io.starling.cluster.timeline.Causes;
+import io.starling.api.v1.StaleCause;
+import io.starling.api.v1.Query;
 import io.starling.api.ChangeBuffer;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Audience;
@@ -31,6 +36,7 @@ final class WatchStream implements Audience {
     final Inbox inbox;
     final Coverage coverage = new Coverage();
     final long openedNanos;
+    final int serial;
 
     /** Operations that wait for their read barrier, or for their turn. */
     final ArrayDeque<CheckedOp> operations = new ArrayDeque<>(1);
@@ -69,6 +75,7 @@ final class WatchStream implements Audience {
         this.inbox = inbox;
         this.timeline = timeline;
         openedNanos = nowNanos;
+        serial = ++all.serials;
         progressNanos = nowNanos - Streams.HEARTBEAT_NANOS;
         pace = new FirstResultPace(nowNanos);
         progression = new InOrder(timeline, coverage, outlet);
@@ -99,12 +106,45 @@ final class WatchStream implements Audience {
         return Objects.requireNonNull(byNumber.get(number));
     }
 
+    /** All its queries' numbers are below this. */
+    int numbers() {
+        return byNumber.size();
+    }
+
+    /** The query with this number, unless there is none or it has been silenced. */
+    @Nullable
+    StandingQuery running(int number) {
+        StandingQuery query = number < byNumber.size() ? byNumber.get(number) : null;
+        return query == null || query.silenced ? null : query;
+    }
+
+    /** Turns the query that its hosts have back into the subscriber's. */
+    Consumer<Query.Builder> asAsked(int number) {
+        return query -> {
+            if (roads != null && roads.has(number)) {
+                query.getNearestBuilder().clearMaxMeters().getRoadBuilder().setMap(roads.mapOf(number));
+            }
+        };
+    }
+
+    Optional<StaleCause> whyStale(int number, long nowNanos) {
+        long snapshot = progression.snapshot() == 0 ? timeline.newest() : progression.snapshot();
+        if (numbered(number).isResting()) {
+            return Optional.of(Causes.COSTLY);
+        } else if (outlet.staleness.areAllStale(snapshot, nowNanos)) {
+            return Optional.of(timeline.whyStale(outlet.space, snapshot, nowNanos));
+        } else if (outlet.isSlow() || progression.isStale(number)) {
+            return Optional.of(Causes.LATE);
+        }
+        return outlet.staleness.spotOf(number, snapshot).map(spot -> Causes.write(spot, true));
+    }
+
     StandingQuery add(String name, Request request) {
         if (freeNumbers.isEmpty()) {
             freeNumbers.add(byNumber.size());
             byNumber.add(null);
         }
-        StandingQuery query = new StandingQuery(this, freeNumbers.popInt(), name, request);
+        StandingQuery query = new StandingQuery(this, freeNumbers.popInt(), ++all.serials, name, request);
         byNumber.set(query.number, query);
         byName.put(name, query);
         return query;

@@ -84,6 +84,23 @@ final class Watches {
         query.stream.onResult();
     }
 
+    /** Takes a query's plan away for good, and lets it go stale. */
+    void silence(StandingQuery query) {
+        query.silenced = true;
+        halt(query);
+        query.stream.rankBy(query, null);
+    }
+
+    /** Takes a query's plan away. It is stale at once, and until it is opened again. */
+    void halt(StandingQuery query) {
+        plans.halt(query);
+        query.stream.leftBehind.remove(query.number);
+        if (query.isAnswered()) {
+            query.stream.coverage.gaps.open(query.number, 0);
+            query.stream.coverage.gaps.prolong(query.number);
+        }
+    }
+
     /** Gives a query that was left behind a plan again. */
     void resume(StandingQuery query) {
         plans.resume(query);

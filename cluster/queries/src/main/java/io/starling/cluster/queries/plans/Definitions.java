@@ -1,0 +1,81 @@
+package io.starling.cluster.queries.plans;
+
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Degrees;
+import io.starling.cluster.port.Encodings;
+import io.starling.model.geo.Footprint;
+import io.starling.model.geo.Polygons;
+import com.google.protobuf.UnknownFieldSet;
+import io.starling.api.v1.Area;
+import io.starling.api.v1.Filter;
+import io.starling.api.v1.ListedWatch;
+import io.starling.api.v1.Polygon;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Ring;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Makes a plan's query again, for the list of watches. No query is kept for that. */
+public final class Definitions {
+    /** The longest list then fits any client's default message size. */
+    private static final int MOST_BYTES = 5 << 10;
+
+    private static final int ABRIDGED_ENTRIES = 8;
+
+    private Definitions() {}
+
+    /** @param asAsked undoes what the stream has changed in it */
+    public static void describe(Plan plan, Consumer<Query.Builder> asAsked, ListedWatch.Builder to) {
+        Search search = plan.search;
+        Query.Builder query =
+                (search.isNearest() ? plan.definition() : Encodings.parse(Query.parser(), search.encoded)).toBuilder();
+        query.getFilterBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()); // They name the space.
+        if (query.getFilter().getSerializedSize() == 0) {
+            query.clearFilter();
+        }
+        asAsked.accept(query);
+        if (search.largeArea != null) {
+            query.setWithin(around(search.largeArea));
+        }
+        boolean tooLong = query.build().getSerializedSize() > MOST_BYTES;
+        if (tooLong) {
+            abridge(query, search);
+        }
+        to.setDefinition(query).setAbridged(tooLong || search.largeArea != null);
+    }
+
+    private static void abridge(Query.Builder query, Search search) {
+        Query whole = query.build();
+        query.clearExclude().addAllExclude(first(whole.getExcludeList()));
+        if (whole.hasIds()) {
+            query.getIdsBuilder().clear().addAllValues(first(whole.getIds().getValuesList()));
+        } else if (search.confines != null) {
+            query.getNearestBuilder().setWithin(around(search.confines));
+        } else if (search.footprint instanceof Footprint.Area area) {
+            query.setWithin(around(area.polygons()));
+        }
+        if (whole.hasFilter()) {
+            Filter filter = whole.getFilter();
+            query.getFilterBuilder()
+                    .clearAll()
+                    .addAllAll(first(filter.getAllList()))
+                    .clearAny()
+                    .addAllAny(first(filter.getAnyList()))
+                    .clearNone()
+                    .addAllNone(first(filter.getNoneList()));
+        }
+    }
+
+    private static List<String> first(List<String> all) {
+        return all.subList(0, Math.min(ABRIDGED_ENTRIES, all.size()));
+    }
+
+    private static Area around(Polygons polygons) {
+        Box box = polygons.boxes().stream().reduce(Box::joinedWith).orElseThrow();
+        var ring = Ring.newBuilder();
+        IntStream.of(box.west(), box.south(), box.east(), box.south(), box.east(), box.north(), box.west(), box.north(), box.west(), box.south())
+                .forEach(e7 -> ring.addLonLat(Degrees.fromE7(e7)));
+        return Area.newBuilder().addPolygons(Polygon.newBuilder().addRings(ring)).build();
+    }
+}
