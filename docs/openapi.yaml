@@ -162,6 +162,40 @@ paths:
               schema: {type: object, required: [lines], properties: {lines: {type: integer}}}
         "409": {description: "A post with a higher number has come. Or it has neither number nor Starling-Request-Id, repeats an earlier line, and its sender has closed the connection."}
         default: {$ref: "#/components/responses/Error"}
+  /v1/watches:
+    get:
+      operationId: listWatches
+      summary: Gives the space's dearest standing queries, from all gateways. Needs the role admin, and level 7.
+      parameters:
+        - {name: sort, in: query, schema: {enum: [cost], default: cost}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 20}}
+      responses:
+        "200":
+          description: Dearest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [total, watches]
+                properties:
+                  total: {$ref: "#/components/schemas/Count"}
+                  unanswered: {type: array, items: {type: string}, description: The gateways whose queries are missing.}
+                  watches: {type: array, items: {$ref: "#/components/schemas/ListedWatch"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/watches/{id}:
+    delete:
+      operationId: endWatch
+      summary: Ends a standing query. Needs the role admin, and level 7.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: Its subscriber gets an error for it.
+          content:
+            application/json:
+              schema: {type: object, properties: {deleted: {const: true}}}
+        "404": {description: No gateway has it.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/objects/{id}:
     get:
       operationId: getObject
@@ -216,7 +250,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listFences
-      summary: Gives all fences. Needs the role read.
+      summary: Gives all fences, or from level 7 on those whose shape holds a place. Needs the role read.
+      parameters:
+        - {name: lon, in: query, schema: {$ref: "#/components/schemas/Lon"}, example: 13.4}
+        - {name: lat, in: query, schema: {$ref: "#/components/schemas/Lat"}, example: 52.5}
       responses:
         "200":
           description: One put for each, by name.
@@ -674,6 +711,10 @@ components:
         all: {$ref: "#/components/schemas/FilterTags"}
         any: {$ref: "#/components/schemas/FilterTags"}
         none: {$ref: "#/components/schemas/FilterTags"}
+        maxAgeSeconds:
+          type: number
+          minimum: 0
+          description: From level 7 on, and not in a fence. An object matches while its ageMs at the snapshot is at most this.
         where:
           type: object
           description: Inclusive ranges, by field. An object without the field does not match.
@@ -808,13 +849,22 @@ components:
         error: {type: string}
     Query:
       type: object
-      oneOf: [{required: [nearest]}, {required: [circle]}, {required: [within]}, {required: [ids]}]
+      description: From level 7 on, nearest may go with within, which may then have 12,000 corners.
+      oneOf: [{required: [nearest]}, {required: [circle]}, {required: [within], not: {required: [nearest]}}, {required: [ids]}]
+      examples:
+        - {nearest: {of: car-1, k: 1}, filter: {maxAgeSeconds: 60}}
+        - nearest: {lon: 13.4, lat: 52.5, k: 1}
+          within: {type: Polygon, coordinates: [[[13.3, 52.5015], [13.5, 52.5015], [13.4, 52.6], [13.3, 52.5015]]]}
       properties:
         nearest:
           type: object
-          required: [lon, lat, k]
+          required: [k]
+          oneOf: [{required: [lon, lat]}, {required: [of]}]
           additionalProperties: false
           properties:
+            of:
+              $ref: "#/components/schemas/Id"
+              description: From level 7 on. This object is the centre, and no member. Not with road or aheadSeconds, nor in a fence.
             lon: {$ref: "#/components/schemas/Lon"}
             lat: {$ref: "#/components/schemas/Lat"}
             k: {type: integer, minimum: 1, maximum: 1000}
@@ -830,9 +880,11 @@ components:
                 max: {type: number, minimum: 0, description: "Up to 1,800 seconds or 30,000 metres."}
         circle:
           type: object
-          required: [lon, lat, meters]
+          required: [meters]
+          oneOf: [{required: [lon, lat]}, {required: [of]}]
           additionalProperties: false
           properties:
+            of: {$ref: "#/components/schemas/Query/properties/nearest/properties/of"}
             lon: {$ref: "#/components/schemas/Lon"}
             lat: {$ref: "#/components/schemas/Lat"}
             meters: {type: number, minimum: 0}
@@ -916,6 +968,28 @@ components:
         cause: {type: string, description: "write, source, late, costly or cutOff. There may be further ones."}
         sender: {type: string, description: "The Starling-Client of the write's sender, or the name of the source."}
         id: {type: string, description: That of the write's object. Only an admin is shown it.}
+    Center:
+      type: [object, "null"]
+      description: For a query with of, the report that the result is exact for. Null while that object is absent.
+      required: [seq, lon, lat]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        seq: {$ref: "#/components/schemas/Count"}
+        lon: {$ref: "#/components/schemas/Lon"}
+        lat: {$ref: "#/components/schemas/Lat"}
+    ListedWatch:
+      type: object
+      required: [id, name, caller, gateway, state, cores, definition]
+      properties:
+        id: {type: string, description: A query that its client takes to another stream gets another.}
+        name: {$ref: "#/components/schemas/Name"}
+        caller: {type: string, description: "Its subscriber's Starling-Client, or empty."}
+        gateway: {type: string}
+        state: {enum: [starting, fresh, stale]}
+        staleBecause: {$ref: "#/components/schemas/StaleCause"}
+        cores: {type: number, description: "An estimate of what it takes, or took before it was set aside."}
+        definition: {$ref: "#/components/schemas/Query"}
+        abridged: {const: true, description: "An area is shown as a rectangle around it, and lists by their first entries."}
     Answer:
       type: object
       required: [snapshot, stale]
@@ -925,6 +999,7 @@ components:
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
         staleBecause: {$ref: "#/components/schemas/StaleCause"}
+        center: {$ref: "#/components/schemas/Center"}
         map: {type: string, description: "For a query by road, the hash of the map that it is exact for."}
         offRoad: {const: true, description: Its place is over 200 m from any road.}
         objects: {$ref: "#/components/schemas/Objects"}
@@ -1080,6 +1155,7 @@ components:
         stale: {type: boolean}
         staleBecause: {$ref: "#/components/schemas/StaleCause"}
         objects: {$ref: "#/components/schemas/Objects"}
+        center: {$ref: "#/components/schemas/Center"}
         entered: {$ref: "#/components/schemas/Objects"}
         moved: {$ref: "#/components/schemas/Objects"}
         left: {type: array, items: {$ref: "#/components/schemas/Id"}}
@@ -1098,5 +1174,5 @@ components:
         error:
           type: string
           description: >-
-            With query, one line was bad, and the stream goes on with that query as it was. By itself, this is the last
-            line, and says why the node has ended the stream.
+            With query, one line was bad, and the stream goes on with that query as it was. Or else that query has been
+            ended, by an admin or with its map. By itself, this is the last line, and says why the node has ended the stream.

@@ -190,7 +190,7 @@ export class Starling {
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
   }
 
-  #toResult({ snapshot, stale, staleBecause, objects = [], count, map, offRoad }: SentResult): Result {
+  #toResult({ snapshot, stale, staleBecause, objects = [], count, map, offRoad, center }: SentResult): Result {
     const members = objects.map((sent) => toMember(sent, snapshot));
     stale ||= performance.now() >= this.#backlog.freshUntil(snapshot);
     const result = {
@@ -200,6 +200,7 @@ export class Starling {
       count: count ?? members.length,
       ...(map && { map }),
       ...(offRoad && { offRoad }),
+      ...(center !== undefined && { center }),
     };
     return stale ? { ...result, staleBecause: this.#backlog.cause(snapshot, staleBecause) } : result;
   }

@@ -4,6 +4,7 @@ export type { Events, Fence, FenceEvent, FenceOp, FenceResult } from './fences.j
 export type { ListedWatch, WatchList } from './listing.js';
 export { StarlingError } from './messages.js';
 export type {
+  Center,
   Counter,
   Filter,
   Mark,

@@ -86,9 +86,19 @@ export interface Road {
   max: number;
 }
 
+/** A place, or the id of the object that is the centre. */
+type Around = { lon: number; lat: number } | { of: string };
+
+export interface Center {
+  seq: Counter;
+  epoch?: Counter;
+  lon: number;
+  lat: number;
+}
+
 export type Query = (
-  | { nearest: { lon: number; lat: number; k: number; maxMeters?: number; road?: Road }; within?: object }
-  | { circle: { lon: number; lat: number; meters: number }; count?: boolean; sampleOneIn?: number }
+  | { nearest: Around & { k: number; maxMeters?: number; road?: Road }; within?: object }
+  | { circle: Around & { meters: number }; count?: boolean; sampleOneIn?: number }
   | { within: object; count?: boolean; sampleOneIn?: number }
   | { ids: string[] }
 ) & { filter?: Filter; exclude?: string[]; aheadSeconds?: number; include?: ('fields' | 'speed' | 'heading')[] };
@@ -136,6 +146,8 @@ export interface Result {
   readonly map?: string;
   /** Its place is too far from any road to have objects. */
   readonly offRoad?: true;
+  /** For a query with `of`, the report that it is exact for. Null while that object is absent. */
+  readonly center?: Center | null;
   /** Set if it is stale. */
   readonly staleBecause?: StaleCause;
 }

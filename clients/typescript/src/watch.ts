@@ -48,7 +48,7 @@ export class WatchState implements Watch {
   readonly #waiters = new Set<() => void>();
   #objects: Member[] | undefined;
   #count: number | undefined;
-  #road: Pick<Result, 'map' | 'offRoad'> = {};
+  #heading: Pick<Result, 'map' | 'offRoad' | 'center'> = {};
   #snapshot = 0;
   #freshUntil = -Infinity;
   #staleBecause: StaleCause | undefined;
@@ -81,7 +81,7 @@ export class WatchState implements Watch {
     if (this.answered && this.#snapshot >= (this.#shown?.snapshot ?? 0)) {
       const objects = (this.#objects ??= [...this.#members.values()]);
       const stale = performance.now() >= this.#freshUntil;
-      this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length, ...this.#road };
+      this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length, ...this.#heading };
     } else if (this.#shown) {
       this.#shown = { ...this.#shown, stale: true };
     }
@@ -150,7 +150,8 @@ export class WatchState implements Watch {
   onResult(line: SentResult, progress: Progress): void {
     this.#snapshot = line.snapshot;
     this.#count = line.count;
-    this.#road = { ...(line.map && { map: line.map }), ...(line.offRoad && { offRoad: line.offRoad }) };
+    const { map, offRoad, center } = line;
+    this.#heading = { ...(map && { map }), ...(offRoad && { offRoad }), ...(center !== undefined && { center }) };
     this.#objects = undefined;
     if (!line.left) this.#members.clear();
     for (const id of line.left ?? []) this.#members.delete(id);

@@ -177,7 +177,8 @@ class Starling:
         stale = answer["stale"] or time.monotonic() >= self._backlog.fresh_until(answer["snapshot"])
         cause = self._backlog.cause(answer["snapshot"], answer.get("staleBecause")) if stale else None
         return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)),
-                      map=answer.get("map"), off_road=answer.get("offRoad", False), stale_because=cause)
+                      map=answer.get("map"), off_road=answer.get("offRoad", False), stale_because=cause,
+                      center=answer.get("center"))
 
 
 def only_valid(results: list[WriteResult]) -> WriteResult:

@@ -86,17 +86,27 @@ class Road(TypedDict):
 
 
 class Nearest(TypedDict):
-    lon: float
-    lat: float
+    """Has either lon and lat, or the id of the object that is its centre."""
+    lon: NotRequired[float]
+    lat: NotRequired[float]
+    of: NotRequired[str]
     k: int
     maxMeters: NotRequired[float]
     road: NotRequired[Road]
 
 
 class Circle(TypedDict):
+    lon: NotRequired[float]
+    lat: NotRequired[float]
+    of: NotRequired[str]
+    meters: float
+
+
+class Center(TypedDict):
+    seq: int
+    epoch: NotRequired[int]
     lon: float
     lat: float
-    meters: float
 
 
 class Query(TypedDict, total=False):
@@ -158,6 +168,8 @@ class Result:
     """Its place is too far from any road to have objects."""
     stale_because: StaleCause | None = field(default=None, compare=False)
     """Set if it is stale."""
+    center: Center | None = None
+    """For a query with `of`, the report that it is exact for, unless that object is absent."""
 
 
 def to_line(write: Write) -> str:

@@ -8,7 +8,7 @@ import time
 from typing import Any, AsyncIterator, Callable, Self
 
 from .arguments import copy_of
-from .messages import Member, Query, Result, StaleCause, StarlingError, to_member
+from .messages import Center, Member, Query, Result, StaleCause, StarlingError, to_member
 
 MOST_LINE_BYTES = 16 << 20
 # A watch whose last loop has ended rests, unless it is used again within this time.
@@ -46,6 +46,7 @@ class WatchState:
         self._count: int | None = None
         self._map: str | None = None
         self._off_road = False
+        self._center: Center | None = None
         self._snapshot = 0
         self._shown: Result | None = None
         self.ask(query)
@@ -77,6 +78,7 @@ class WatchState:
         self._snapshot = line["snapshot"]
         self._count = line.get("count")
         self._map, self._off_road = line.get("map"), line.get("offRoad", False)
+        self._center = line.get("center")
         self._objects = None
         if "left" not in line:
             self._members.clear()
@@ -121,7 +123,7 @@ class WatchState:
                 self._objects = list(self._members.values())
             count = len(self._objects) if self._count is None else self._count
             self._shown = Result(self._snapshot, time.monotonic() >= self.fresh_until, self._objects, count,
-                                 map=self._map, off_road=self._off_road)
+                                 map=self._map, off_road=self._off_road, center=self._center)
         elif self._shown is not None:
             self._shown = dataclasses.replace(self._shown, stale=True)
         if self._shown is not None and self._shown.stale:

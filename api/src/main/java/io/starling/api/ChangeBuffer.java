@@ -3,6 +3,7 @@ package io.starling.api;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.starling.api.v1.Center;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ public final class ChangeBuffer {
         if (change.getReset()) {
             packed.reset(
                     change.hasCount() ? change.getCount() : ChangeReader.NO_COUNT,
-                    heading(change.getMap(), change.getOffRoad()));
+                    change.hasCenter() ? heading(change.getCenter()) : heading(change.getMap(), change.getOffRoad()));
         }
         change.getLeftList().forEach(packed::left);
         change.getEnteredList().forEach(member -> packed.add(member, true));
@@ -34,6 +35,11 @@ public final class ChangeBuffer {
     /** The {@linkplain ChangeReader#heading heading} of a result by road. */
     public static ByteString heading(String map, boolean offRoad) {
         return Change.newBuilder().setMap(map).setOffRoad(offRoad).build().toByteString();
+    }
+
+    /** That of a result with {@code of}. */
+    public static ByteString heading(Center center) {
+        return Change.newBuilder().setCenter(center).build().toByteString();
     }
 
     public byte[] array() {

@@ -119,7 +119,7 @@ public class Members {
         return count() != ChangeReader.NO_COUNT;
     }
 
-    /** What the last reset said of the whole result: {@code map} and {@code off_road}. */
+    /** What the last reset said of the whole result: {@code center}, or {@code map} and {@code off_road}. */
     public final Change heading() {
         return ChangeReader.parseHeading(heading);
     }

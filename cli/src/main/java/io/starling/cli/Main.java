@@ -1,6 +1,5 @@
 package io.starling.cli;
 
-import io.starling.cli.remote.WatchesCommand;
 import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
@@ -24,6 +23,7 @@ import io.starling.cli.remote.StatusCommand;
 import io.starling.cli.remote.UpgradeCommand;
 import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
+import io.starling.cli.remote.WatchesCommand;
 import io.starling.model.BadInput;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;

@@ -53,6 +53,15 @@ public final class Queries {
                 .setCircle(Circle.newBuilder().setLon(lon).setLat(lat).setMeters(meters));
     }
 
+    /** The k nearest to the object with this id, wherever it goes. */
+    public static Query.Builder nearestTo(String id, int k) {
+        return Query.newBuilder().setNearest(Nearest.newBuilder().setOf(id).setK(k));
+    }
+
+    public static Query.Builder circleAround(String id, double meters) {
+        return Query.newBuilder().setCircle(Circle.newBuilder().setOf(id).setMeters(meters));
+    }
+
     /** A polygon without holes, as longitude and latitude in turn. The last corner repeats the first. */
     public static Query.Builder within(double... lonLat) {
         var ring = Ring.newBuilder().addAllLonLat(Arrays.stream(lonLat).boxed().toList());

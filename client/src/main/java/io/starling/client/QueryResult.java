@@ -1,7 +1,9 @@
 package io.starling.client;
 
+import io.starling.api.v1.Center;
 import io.starling.api.v1.Member;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A standing query's whole result at one moment.
@@ -13,11 +15,19 @@ import java.util.List;
  * @param count how many members it has
  * @param map for a query by road, the hash of the map that it is exact for, and else empty
  * @param offRoad whether the place of a query by road is too far from any road to have members
+ * @param center for a query with {@code of}, the report that it is exact for, unless that object is absent
  */
 public record QueryResult(
-        long version, long snapshot, boolean stale, List<Member> members, int count, String map, boolean offRoad) {
-    /** One that is not by road. */
+        long version,
+        long snapshot,
+        boolean stale,
+        List<Member> members,
+        int count,
+        String map,
+        boolean offRoad,
+        Optional<Center> center) {
+    /** One that is neither by road nor around an object. */
     public QueryResult(long version, long snapshot, boolean stale, List<Member> members, int count) {
-        this(version, snapshot, stale, members, count, "", false);
+        this(version, snapshot, stale, members, count, "", false, Optional.empty());
     }
 }

@@ -1,20 +1,20 @@
 package io.starling.client;
 
-import io.starling.api.v1.EndWatchReply;
-import io.starling.api.v1.EndWatchRequest;
-import io.starling.api.v1.ListWatchesRequest;
-import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.EndWatchReply;
+import io.starling.api.v1.EndWatchRequest;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.ListWatchesRequest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.UpgradeRequest;
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Write;
 import io.starling.client.internal.gateways.AskLink;
 import io.starling.client.internal.gateways.Calls;

@@ -89,6 +89,9 @@ public final class FenceRules {
         if (fence.getFilter().hasMaxAgeSeconds()) {
             throw new BadInput("maxAgeSeconds does not go with a fence; give the reports a ttlSeconds instead");
         }
+        if (fence.getCircle().hasOf()) {
+            throw new BadInput("of does not go with a fence; give lon and lat, or use a watch");
+        }
         QueryRules.check(query(fence));
         if (corners > FEW_CORNERS && Polygons.of(fence.getWithin()).testNanos() > MOST_TEST_NANOS) {
             throw new BadInput(

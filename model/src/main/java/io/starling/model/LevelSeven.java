@@ -11,6 +11,8 @@ public final class LevelSeven {
         refuse(query.getFilter());
         if (query.getNearest().hasWithin()) {
             throw needed("nearest with within");
+        } else if (Centres.isIn(query)) {
+            throw needed("a query with of");
         }
     }
 

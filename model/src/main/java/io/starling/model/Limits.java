@@ -40,6 +40,7 @@ public final class Limits {
     /** The objects of one query by id. */
     public static final int IDS = 1_000;
 
+    public static final int CENTRED_QUERIES_IN_BATCH = 100;
     public static final int LISTED_WATCHES = 500;
     public static final int EXCLUDES = 10_000;
 

@@ -36,6 +36,9 @@ public final class QueryRules {
             case SHAPE_NOT_SET -> throw new BadInput("a query needs one of nearest, circle, within and ids");
         }
         checkFilter(query.getFilter());
+        if (Centres.isIn(query)) {
+            Centres.checkPairs(query);
+        }
         if (query.getNearest().hasRoad()) {
             MapRules.check(query);
         }
@@ -166,8 +169,12 @@ public final class QueryRules {
 
     private static void checkNearest(Nearest nearest) {
         checkKnown("nearest", nearest);
-        require("nearest.lon", nearest.hasLon());
-        require("nearest.lat", nearest.hasLat());
+        if (nearest.hasOf()) {
+            Centres.check("nearest", nearest.getOf(), nearest.hasLon() || nearest.hasLat());
+        } else {
+            require("nearest.lon", nearest.hasLon());
+            require("nearest.lat", nearest.hasLat());
+        }
         checkPlace("nearest.", nearest.getLon(), nearest.getLat());
         if (nearest.getK() < 1 || nearest.getK() > Limits.K) {
             throw BadInput.of(
@@ -189,8 +196,12 @@ public final class QueryRules {
 
     private static void checkCircle(Circle circle) {
         checkKnown("circle", circle);
-        require("circle.lon", circle.hasLon());
-        require("circle.lat", circle.hasLat());
+        if (circle.hasOf()) {
+            Centres.check("circle", circle.getOf(), circle.hasLon() || circle.hasLat());
+        } else {
+            require("circle.lon", circle.hasLon());
+            require("circle.lat", circle.hasLat());
+        }
         require("circle.meters", circle.hasMeters());
         checkPlace("circle.", circle.getLon(), circle.getLat());
         checkMeters("circle.meters", circle.getMeters());

@@ -1,6 +1,5 @@
 package io.starling.model;
 
-
 /** The rules for listing and ending standing queries. Each check throws {@link BadInput}. */
 public final class WatchLists {
     private static final int USUAL_LIMIT = 20;

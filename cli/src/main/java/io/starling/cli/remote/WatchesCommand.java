@@ -17,7 +17,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "watches", description = "Lists the space's dearest standing queries, or ends one. Needs the admin role.")
+@Command(
+        name = "watches",
+        description = "Lists the space's dearest standing queries, or ends one. Needs the admin role.")
 public final class WatchesCommand implements Callable<Integer> {
     private static final int MOST_DEFINITION_CHARS = 120;
 
@@ -49,12 +51,16 @@ public final class WatchesCommand implements Callable<Integer> {
     }
 
     private static String toTable(WatchList list) {
-        List<List<String>> rows = new ArrayList<>(List.of(List.of("ID", "CORES", "STATE", "CALLER", "NAME", "DEFINITION")));
+        List<List<String>> rows =
+                new ArrayList<>(List.of(List.of("ID", "CORES", "STATE", "CALLER", "NAME", "DEFINITION")));
         for (ListedWatch watch : list.getWatchesList()) {
             rows.add(List.of(
                     watch.getId(),
                     String.format(Locale.ROOT, "%.6f", watch.getCores()),
-                    watch.getState() + (watch.hasStaleBecause() ? " (" + watch.getStaleBecause().getCause() + ")" : ""),
+                    watch.getState()
+                            + (watch.hasStaleBecause()
+                                    ? " (" + watch.getStaleBecause().getCause() + ")"
+                                    : ""),
                     watch.getCaller().isEmpty() ? "-" : watch.getCaller(),
                     CharMatcher.javaIsoControl().replaceFrom(watch.getName(), '?'),
                     Ascii.truncate(WatchListJson.of(watch.getDefinition()), MOST_DEFINITION_CHARS, "...")));

@@ -13,6 +13,7 @@ import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.RecoverRequest;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
@@ -324,5 +325,15 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
         status(reply);
+    }
+
+    @Override
+    public void listWatches(int limit, Reply<WatchList> reply) {
+        reply.done(WatchList.getDefaultInstance());
+    }
+
+    @Override
+    public void endWatch(String id, Reply<Boolean> reply) {
+        reply.done(false);
     }
 }

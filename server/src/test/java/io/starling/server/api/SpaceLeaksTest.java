@@ -1,7 +1,5 @@
 package io.starling.server.api;
 
-import io.starling.api.v1.EndWatchRequest;
-import io.starling.api.v1.ListWatchesRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -15,6 +13,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.starling.api.v1.DeleteMapRequest;
+import io.starling.api.v1.EndWatchRequest;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.FenceDelete;
@@ -26,6 +25,7 @@ import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.ListForwardersRequest;
 import io.starling.api.v1.ListMapsRequest;
+import io.starling.api.v1.ListWatchesRequest;
 import io.starling.api.v1.MapPiece;
 import io.starling.api.v1.MembersRequest;
 import io.starling.api.v1.Nearest;
@@ -271,9 +271,11 @@ class SpaceLeaksTest {
         assertThat(call(token, "GET /readyz", "")).startsWith("200");
         call(token, "GET /settledz", "");
         assertThat(call(token, "GET /v1/watches?sort=cost", "")).startsWith("200");
-        String listed = served.get("/v1/watches", "Authorization", "Bearer " + token(other)).body();
+        String listed = served.get("/v1/watches", "Authorization", "Bearer " + token(other))
+                .body();
         assertThat(listed).contains("secret-watch");
-        assertThat(call(token, "DELETE /v1/watches/" + listed.replaceFirst("(?s).*?\"id\":\"(.*?)\".*", "$1"), "")).startsWith("404");
+        assertThat(call(token, "DELETE /v1/watches/" + listed.replaceFirst("(?s).*?\"id\":\"(.*?)\".*", "$1"), ""))
+                .startsWith("404");
         assertThat(call("plain-0123456789ab", "GET /v1/watches", "")).startsWith("403");
         assertThat(call("plain-0123456789ab", "DELETE /v1/watches/x", "")).startsWith("403");
         for (String stream : streams) {
@@ -366,7 +368,12 @@ class SpaceLeaksTest {
                         .setAfter("\u0001000001")
                         .build());
         allowed.put(StarlingGrpc.getListWatchesMethod(), ListWatchesRequest.getDefaultInstance());
-        assertThat(call(own, StarlingGrpc.getEndWatchMethod(), EndWatchRequest.newBuilder().setId("x").build(), "")).contains("NOT_FOUND");
+        assertThat(call(
+                        own,
+                        StarlingGrpc.getEndWatchMethod(),
+                        EndWatchRequest.newBuilder().setId("x").build(),
+                        ""))
+                .contains("NOT_FOUND");
         allowed.put(StarlingGrpc.getListMapsMethod(), ListMapsRequest.getDefaultInstance());
         assertThat(call(
                         own,
@@ -438,7 +445,8 @@ class SpaceLeaksTest {
             assertThat(call(token, "POST /v1/sources", "{'source':'" + name + "'," + snapshot))
                     .startsWith("200");
         }
-        String stream = Served.openWebSocket(sockets.register(served.connect()), "Authorization: Bearer " + token + "\r\n");
+        String stream =
+                Served.openWebSocket(sockets.register(served.connect()), "Authorization: Bearer " + token + "\r\n");
         call(token, "POST /v1/watch/" + stream, "{'op':'watch','query':'secret-watch'," + CIRCLE + ",'count':true}");
         return stream;
     }
@@ -478,7 +486,8 @@ class SpaceLeaksTest {
     /** Returns the status and the reply, up to its end or the first line with this text. */
     private String call(String token, String request, String body, String last) throws Exception {
         String path = request.substring(request.indexOf(' ') + 1);
-        visited.add(path.replaceFirst("\\?.*", "").replaceFirst("(objects|fences|watch|watches|spaces|maps)/[^/]+", "$1/"));
+        visited.add(
+                path.replaceFirst("\\?.*", "").replaceFirst("(objects|fences|watch|watches|spaces|maps)/[^/]+", "$1/"));
         var response = served.send(
                 request.substring(0, request.indexOf(' ')),
                 path,

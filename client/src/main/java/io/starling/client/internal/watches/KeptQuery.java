@@ -144,7 +144,10 @@ final class KeptQuery extends StandingQuery {
                 copy.members.ranked(),
                 copy.members.size(),
                 heading.getMap(),
-                heading.getOffRoad());
+                heading.getOffRoad(),
+                heading.hasCenter() && !heading.getCenter().getAbsent()
+                        ? Optional.of(heading.getCenter())
+                        : Optional.empty());
     }
 
     @Override

@@ -13,6 +13,25 @@ public interface Answers extends Iterator<ByteString> {
     /** About what it keeps in memory until it is dropped. */
     long heldBytes();
 
+    static Answers of(long heldBytes, Iterator<ByteString> parts) {
+        return new Answers() {
+            @Override
+            public long heldBytes() {
+                return heldBytes;
+            }
+
+            @Override
+            public boolean hasNext() {
+                return parts.hasNext();
+            }
+
+            @Override
+            public ByteString next() {
+                return parts.next();
+            }
+        };
+    }
+
     /** Parts that follow each other are one message. */
     default ByteString joined() {
         ByteString whole = next();

@@ -1,8 +1,8 @@
 package io.starling.cluster.port;
 
-import io.starling.api.v1.WatchList;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchList;
 import io.starling.api.v1.WatchRequest;
 import io.starling.model.BadInput;
 import java.util.List;

@@ -57,6 +57,11 @@ public interface Reply<T> {
             public boolean isAbandoned() {
                 return outer.isAbandoned();
             }
+
+            @Override
+            public boolean isShownIds() {
+                return outer.isShownIds();
+            }
         };
     }
 }

@@ -1,7 +1,7 @@
 package io.starling.cluster.scopes;
 
-import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchList;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.QueryPort;

@@ -171,7 +171,8 @@ public final class SpaceGateway implements SpacePort {
 
     private Ports ports(int space, WritePort ownWrites, QueryPort regions) {
         MapPort maps = admin.maps(space);
-        return new Ports(ownWrites, new RoadQueries(regions, maps), admin, fences(space), maps, this);
+        return new Ports(
+                ownWrites, new CentredQueries(new RoadQueries(regions, maps)), admin, fences(space), maps, this);
     }
 
     private FencePort fences(int space) {

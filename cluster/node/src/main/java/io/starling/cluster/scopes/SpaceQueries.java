@@ -1,7 +1,7 @@
 package io.starling.cluster.scopes;
 
-import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchList;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
@@ -51,12 +51,14 @@ final class SpaceQueries implements QueryPort {
 
     @Override
     public void listWatches(int limit, Reply<WatchList> reply) {
-        spaces.objection(account).ifPresentOrElse(reply::unavailable, () -> gateway.polls().list(account.number, limit, reply));
+        spaces.objection(account)
+                .ifPresentOrElse(reply::unavailable, () -> gateway.polls().list(account.number, limit, reply));
     }
 
     @Override
     public void endWatch(String id, Reply<Boolean> reply) {
-        spaces.objection(account).ifPresentOrElse(reply::unavailable, () -> gateway.polls().end(account.number, id, reply));
+        spaces.objection(account)
+                .ifPresentOrElse(reply::unavailable, () -> gateway.polls().end(account.number, id, reply));
     }
 
     @Override

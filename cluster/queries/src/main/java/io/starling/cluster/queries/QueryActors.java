@@ -1,7 +1,7 @@
 package io.starling.cluster.queries;
 
-import io.starling.api.v1.WatchList;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchList;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Level;

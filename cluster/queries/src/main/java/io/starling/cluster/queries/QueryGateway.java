@@ -260,6 +260,7 @@ final class QueryGateway implements Actor {
 
     private void onCut(Cut cut) {
         timeline.onCut(cut);
+        streams.beforeSnapshot(timeline.newest());
         barrier.onCut(cut);
         fences.onCut(cut);
         cutArrived = true;
@@ -268,6 +269,7 @@ final class QueryGateway implements Actor {
 
     private void onHostMessage(Address from, Envelope message) {
         long beganNanos = env.nanos();
+        streams.beforeSnapshot(message.getRegion().getFrame().getSnapshot());
         long snapshot = hosts.onMessage(from, message.getRegion(), plans);
         if (snapshot != 0) {
             env.recycle(message);

@@ -71,7 +71,8 @@ public final class WatchPolls {
         start(
                 WatchPoll.newBuilder().setSpace(space).setList(limit),
                 reply,
-                poll -> reply.done(poll.list.addAllUnanswered(poll.owing.keySet()).build()));
+                poll -> reply.done(
+                        poll.list.addAllUnanswered(poll.owing.keySet()).build()));
     }
 
     public void end(int space, String id, Reply<Boolean> reply) {
@@ -110,10 +111,15 @@ public final class WatchPolls {
         poll.ended |= answer.getEnded();
         List<ListedWatch> dearest = Stream.concat(
                         poll.list.getWatchesList().stream(), answer.getList().getWatchesList().stream())
-                .sorted(Comparator.comparingDouble(ListedWatch::getCores).reversed().thenComparing(ListedWatch::getId))
+                .sorted(Comparator.comparingDouble(ListedWatch::getCores)
+                        .reversed()
+                        .thenComparing(ListedWatch::getId))
                 .limit(poll.limit)
                 .toList();
-        poll.list.clearWatches().addAllWatches(dearest).setTotal(poll.list.getTotal() + answer.getList().getTotal());
+        poll.list
+                .clearWatches()
+                .addAllWatches(dearest)
+                .setTotal(poll.list.getTotal() + answer.getList().getTotal());
         if (poll.ended || poll.owing.isEmpty()) {
             finish(answer.getCall());
         }
@@ -126,7 +132,8 @@ public final class WatchPolls {
         mailbox.post(() -> {
             Optional<String> refusal = open.size() < MOST_OPEN
                     ? timeline.lease.refusal(env.nanos())
-                    : Optional.of("The node has " + MOST_OPEN + " such calls under way, which is its limit. Try again.");
+                    : Optional.of(
+                            "The node has " + MOST_OPEN + " such calls under way, which is its limit. Try again.");
             refusal.ifPresentOrElse(reply::unavailable, () -> send(task, new Poll(task.getList(), onOutcome)));
         });
     }
@@ -136,7 +143,8 @@ public final class WatchPolls {
         open.put(call, poll);
         poll.owing.put(env.self().node(), 0);
         gateways.forEach(gateway -> poll.owing.put(gateway.getNode(), 0));
-        Envelope message = Envelope.newBuilder().setWatchPoll(task.setCall(call)).build();
+        Envelope message =
+                Envelope.newBuilder().setWatchPoll(task.setCall(call)).build();
         poll.owing.keySet().forEach(node -> env.send(new Address(node, Address.QUERIES), message));
         env.schedule(PATIENCE_NANOS, () -> finish(call));
     }

@@ -5,7 +5,7 @@ import io.starling.api.v1.Write;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Adds limits of age to filters, and areas to nearest queries. It has dice of its own, so all other draws stay as they are. */
+/** Adds limits of age to filters, areas to nearest queries, and objects as centres. It has dice of its own, so all other draws stay as they are. */
 final class FurtherInputs {
     private static final List<Double> AGES = List.of(0.0, 0.05, 0.25, 0.5, 1.0, 3.0);
 
@@ -25,6 +25,11 @@ final class FurtherInputs {
         }
         if (query.hasNearest() && random.nextInt(3) == 0) {
             with.getNearestBuilder().setWithin(shapes.area());
+        }
+        if (query.getAheadSeconds() == 0 && query.hasNearest() && random.nextInt(3) == 0) {
+            with.getNearestBuilder().clearLon().clearLat().setOf(shapes.id());
+        } else if (query.getAheadSeconds() == 0 && query.hasCircle() && random.nextBoolean()) {
+            with.getCircleBuilder().clearLon().clearLat().setOf(shapes.id());
         }
         return with.build();
     }

@@ -199,7 +199,7 @@ final class Inputs {
 
     /** The same query a few metres on, as when a rider moves. */
     Query moved(Query query) {
-        if (!query.hasNearest()) {
+        if (!query.hasNearest() || query.getNearest().hasOf()) {
             return query();
         }
         var moved = query.toBuilder();

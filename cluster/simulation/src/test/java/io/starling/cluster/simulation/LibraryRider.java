@@ -1,5 +1,6 @@
 package io.starling.cluster.simulation;
 
+import io.starling.api.v1.Center;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.client.Changes;
@@ -10,6 +11,7 @@ import io.starling.client.StarlingException;
 import io.starling.client.WatchListener;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.model.Centres;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -72,13 +74,16 @@ final class LibraryRider {
             history.requireAtLeast(what, result.snapshot(), snapshot);
             snapshot = result.snapshot();
             Query asked = versions.get((int) result.version() - 1);
+            Center centre = result.center().orElse(Centres.isIn(asked) ? Centres.ABSENT : Center.getDefaultInstance());
             boolean idsOnly = !moves && !asked.hasNearest() && !asked.hasIds();
             if (!result.stale()) {
-                var shown = new Oracle.Shown(asked, snapshot, result.members(), idsOnly);
+                var shown = new Oracle.Shown(asked, snapshot, result.members(), idsOnly, centre);
                 history.calledFresh(what, Cluster.CLIENTS, snapshot, world.nanos(), List.of(shown));
             }
-            history.answered(oracle ->
-                    oracle.checkResult(what, asked, result.snapshot(), result.members(), result.count(), idsOnly));
+            history.answered(oracle -> oracle.checkStanding(
+                    what,
+                    new Oracle.Shown(asked, result.snapshot(), result.members(), idsOnly, centre),
+                    result.count()));
         }
 
         boolean isFresh() {
@@ -136,8 +141,7 @@ final class LibraryRider {
         var unused = client.query(query)
                 .thenAccept(answer -> world.after(0, () -> {
                     history.requireAtLeast(what, answer.getSnapshot(), least);
-                    history.answered(oracle -> oracle.checkResult(
-                            what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));
+                    history.answered(oracle -> oracle.checkAnswer(what, query, answer));
                 }));
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Area;
+import io.starling.api.v1.Center;
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -12,6 +13,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Timeline.State;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.model.Centres;
 import io.starling.verify.fresh.LateEffects;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Oracle {
     private static final double SLACK_METERS = 0.001;
     private static final double TOP_SPEED = 70;
+    private static final long MOST_TRAIL_MICROS = 500_000;
 
     private enum Fit {
         IN,
@@ -38,9 +41,18 @@ final class Oracle {
     }
 
     /** A result as its reader has it. With {@code idsOnly}, members may show older reports. */
-    record Shown(Query query, long snapshot, List<Member> members, boolean idsOnly) {
+    record Shown(Query query, long snapshot, List<Member> members, boolean idsOnly, Center centre) {
+        Shown(Query query, long snapshot, List<Member> members, boolean idsOnly) {
+            this(query, snapshot, members, idsOnly, Center.getDefaultInstance());
+        }
+
         static Shown of(Query query, Answer answer) {
-            return new Shown(query, answer.getSnapshot(), answer.getMembersList(), false);
+            return new Shown(query, answer.getSnapshot(), answer.getMembersList(), false, answer.getCenter());
+        }
+
+        /** The query at the place of its centre, if that is an object. */
+        Query placed() {
+            return Centres.isIn(query) ? Centres.at(query, centre).build() : query;
         }
 
         @Override
@@ -54,6 +66,47 @@ final class Oracle {
 
     Oracle(Map<String, Timeline> objects) {
         this.objects = objects;
+    }
+
+    void checkAnswer(String what, Query query, Answer answer) {
+        check(what, Shown.of(query, answer), answer.getCount(), 0);
+    }
+
+    void checkStanding(String what, Shown result, int count) {
+        check(what, result, count, MOST_TRAIL_MICROS);
+    }
+
+    private void check(String what, Shown result, int count, long trailMicros) {
+        Center centre = result.centre;
+        boolean fits = !Centres.isIn(result.query)
+                || objects.get(Centres.idOf(result.query))
+                        .between(result.snapshot - trailMicros, result.snapshot)
+                        .anyMatch(
+                                then -> centreOf(then.getValue(), then.getKey()).equals(centre));
+        if (!fits || (centre.getAbsent() && count + result.members.size() > 0)) {
+            throw new Violation(
+                    Promise.EXACT,
+                    "%s has a wrong centre: %s around %s, which was %s"
+                            .formatted(
+                                    what,
+                                    result,
+                                    centre,
+                                    objects.get(Centres.idOf(result.query)).at(result.snapshot)));
+        } else if (!centre.getAbsent()) {
+            checkResult(what, result.placed(), result.snapshot, result.members, count, result.idsOnly);
+        }
+    }
+
+    private static Center centreOf(State state, long snapshot) {
+        Spot spot = state.spot();
+        return spot == null || !state.present(snapshot)
+                ? Centres.ABSENT
+                : Center.newBuilder()
+                        .setEpoch(state.report().getEpoch())
+                        .setSeq(state.report().getSeq())
+                        .setLonE7((int) spot.lonE7())
+                        .setLatE7((int) spot.latE7())
+                        .build();
     }
 
     /** With {@code idsOnly}, members may show older reports, as in a standing area without {@code moves}. */
@@ -79,13 +132,15 @@ final class Oracle {
 
     /** Whether the result would be another for certain, had this object some of these writes as well. */
     boolean isChangedBy(Shown result, String id, List<Timeline.Late> late) {
-        var scan = new Scan(result.query, result.snapshot, result.members, result.idsOnly);
+        var scan = new Scan(result.placed(), result.snapshot, result.members, result.idsOnly);
         Timeline timeline = objects.get(id);
         return timeline.at(result.snapshot).stream()
                 .allMatch(without ->
                         LateEffects.of(without, late, (state, one) -> timeline.with(state, one, result.snapshot))
                                 .stream()
-                                .anyMatch(with -> scan.differs(id, without, with)));
+                                .anyMatch(with -> id.equals(Centres.idOf(result.query))
+                                        ? !centreOf(without, result.snapshot).equals(centreOf(with, result.snapshot))
+                                        : !result.centre.getAbsent() && scan.differs(id, without, with)));
     }
 
     /** An object that is null, unplaced or expired counts as absent. */

@@ -70,8 +70,7 @@ final class Readers {
                     askedNanos,
                     List.of(Oracle.Shown.of(query, answer)));
         }
-        history.answered(oracle -> oracle.checkResult(
-                what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));
+        history.answered(oracle -> oracle.checkAnswer(what, query, answer));
     }
 
     void get(Gateway gateway, String id) {

@@ -180,6 +180,14 @@ final class Timeline {
         });
     }
 
+    /** All states that it may have had at some snapshot of this span, each with such a snapshot. */
+    Stream<Map.Entry<Long, State>> between(long from, long through) {
+        Stream<Long> changes = states.subMap(from, false, through, true).keySet().stream()
+                .flatMap(snapshot -> Stream.of(snapshot - 1, snapshot));
+        return Stream.concat(Stream.of(from, through), changes)
+                .flatMap(snapshot -> at(snapshot).stream().map(state -> Map.entry(snapshot, state)));
+    }
+
     List<State> at(long snapshot) {
         List<State> certain = states.floorEntry(snapshot).getValue().stream()
                 .flatMap(state -> variants(state, snapshot).stream())

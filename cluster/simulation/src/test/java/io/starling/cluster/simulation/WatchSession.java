@@ -3,6 +3,7 @@ package io.starling.cluster.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Members;
+import io.starling.api.v1.Center;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
@@ -38,6 +39,7 @@ final class WatchSession implements QueryPort.Subscriber {
         List<Member> whole = List.of();
         long snapshot;
         int wholeCount;
+        Center centre = Center.getDefaultInstance();
         long judgedSnapshot;
         boolean answered;
         boolean assembling;
@@ -61,14 +63,14 @@ final class WatchSession implements QueryPort.Subscriber {
                 judgedSnapshot = snapshot;
                 Shown result = shown();
                 int count = wholeCount;
-                history.answered(oracle -> oracle.checkResult(
-                        how + name(), result.query(), result.snapshot(), result.members(), count, result.idsOnly()));
+                history.answered(oracle -> oracle.checkStanding(how + name(), result, count));
             }
         }
 
         Shown shown() {
             Query query = watch.getQuery();
-            return new Shown(query, snapshot, whole, !watch.getMoves() && !query.hasNearest() && !query.hasIds());
+            return new Shown(
+                    query, snapshot, whole, !watch.getMoves() && !query.hasNearest() && !query.hasIds(), centre);
         }
     }
 
@@ -221,6 +223,7 @@ final class WatchSession implements QueryPort.Subscriber {
             held.answered = true;
             held.whole = held.members.ranked();
             held.wholeCount = held.members.size();
+            held.centre = held.members.heading().getCenter();
             held.judge("");
         }
     }

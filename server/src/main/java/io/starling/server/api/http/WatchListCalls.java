@@ -1,15 +1,15 @@
 package io.starling.server.api.http;
 
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.model.BadInput;
-import io.starling.server.api.json.ByteBuilder;
-import io.starling.server.api.exchange.Exchange;
 import io.starling.model.Limits;
+import io.starling.model.WatchLists;
+import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.UrlParameters;
-import io.starling.model.WatchLists;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.WatchListJson;
 
 /** Serves the paths on which an admin lists and ends a space's standing queries. */
@@ -37,7 +37,10 @@ final class WatchListCalls {
         } else if (limit == 0 && !UrlParameters.text(exchange.request, LIMIT).isEmpty()) {
             throw BadInput.of("limit must be from 1 to %d, but is 0", Limits.LISTED_WATCHES);
         }
-        exchange.ports().queries().listWatches(WatchLists.limit(limit), exchange.reply(list -> exchange.response.end(WatchListJson.of(list))));
+        exchange.ports()
+                .queries()
+                .listWatches(
+                        WatchLists.limit(limit), exchange.reply(list -> exchange.response.end(WatchListJson.of(list))));
     }
 
     private static void end(Exchange exchange, String id) {

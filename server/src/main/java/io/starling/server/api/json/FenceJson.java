@@ -1,6 +1,5 @@
 package io.starling.server.api.json;
 
-import io.starling.api.v1.Filter;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.Fields;
@@ -10,6 +9,7 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceMember;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Range;
@@ -135,7 +135,7 @@ public final class FenceJson {
             area(fence.getWithin(), out.add(key("within")));
         }
         if (fence.getFilter().getSerializedSize() > 0) {
-filter(fence.getFilter(), out);
+            filter(fence.getFilter(), out);
         }
         if (fence.getLeaveAfterSeconds() != 0) {
             out.add(key("leaveAfterSeconds")).add(number(fence.getLeaveAfterSeconds()));
@@ -148,16 +148,16 @@ filter(fence.getFilter(), out);
 
     /** Writes the field of one that is not empty. */
     static void filter(Filter filter, ByteBuilder out) {
-            int open = out.add(key("filter")).size();
-            texts("all", filter.getAllList(), out);
-            texts("any", filter.getAnyList(), out);
-            texts("none", filter.getNoneList(), out);
-            ranges(filter.getWhereList(), out);
-            if (filter.hasMaxAgeSeconds()) {
- out.add(key("maxAgeSeconds")).add(number(filter.getMaxAgeSeconds()));
-}
-out.add('}').array()[open] = '{';
-}
+        int open = out.add(key("filter")).size();
+        texts("all", filter.getAllList(), out);
+        texts("any", filter.getAnyList(), out);
+        texts("none", filter.getNoneList(), out);
+        ranges(filter.getWhereList(), out);
+        if (filter.hasMaxAgeSeconds()) {
+            out.add(key("maxAgeSeconds")).add(number(filter.getMaxAgeSeconds()));
+        }
+        out.add('}').array()[open] = '{';
+    }
 
     static void area(Area area, ByteBuilder out) {
         Consumer<Polygon> polygon = each -> array(each.getRingsCount(), out, r -> {

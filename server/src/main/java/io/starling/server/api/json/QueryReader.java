@@ -22,9 +22,9 @@ public final class QueryReader {
     };
 
     private static final FieldNames QUERY = new FieldNames(NAMES);
-    private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters", "road");
+    private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters", "road", "of");
     private static final FieldNames ROAD = new FieldNames("map", "by", "max");
-    private static final FieldNames CIRCLE = new FieldNames("lon", "lat", "meters");
+    private static final FieldNames CIRCLE = new FieldNames("lon", "lat", "meters", "of");
     private static final FieldNames FILTER = new FieldNames("all", "any", "none", "where", "maxAgeSeconds");
     private static final FieldNames RANGE = new FieldNames("min", "max");
 
@@ -112,6 +112,7 @@ public final class QueryReader {
                 case "lon" -> nearest.setLon(in.number());
                 case "lat" -> nearest.setLat(in.number());
                 case "k" -> nearest.setK((int) in.whole(1, Limits.K));
+                case "of" -> nearest.setOf(in.text());
                 case "road" -> nearest.setRoad(road(in));
                 default -> nearest.setMaxMeters(in.number());
             }
@@ -139,6 +140,7 @@ public final class QueryReader {
             switch (name) {
                 case "lon" -> circle.setLon(in.number());
                 case "lat" -> circle.setLat(in.number());
+                case "of" -> circle.setOf(in.text());
                 default -> circle.setMeters(in.number());
             }
         });

@@ -8,6 +8,7 @@ import com.google.protobuf.Message;
 import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Center;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.Member;
@@ -64,6 +65,7 @@ public final class ResultWriter {
         long count = 0;
         boolean stale = false;
         byte[] cause = CauseJson.NONE;
+        byte[] centre = {};
         for (Fields field = new Fields(part.array(), part.from(), part.to()); field.next(); ) {
             snapshot = field.number() == Answer.SNAPSHOT_FIELD_NUMBER ? field.value() : snapshot;
             count = field.number() == Answer.COUNT_FIELD_NUMBER ? field.value() : count;
@@ -71,11 +73,15 @@ public final class ResultWriter {
             if (field.number() == Answer.STALE_BECAUSE_FIELD_NUMBER) {
                 cause = CauseJson.of(
                         StaleCause.parser().parseFrom(field.bytes(), field.start(), field.end() - field.start()));
+            } else if (field.number() == Answer.CENTER_FIELD_NUMBER) {
+                centre = CentreJson.of(
+                        Center.parser().parseFrom(field.bytes(), field.start(), field.end() - field.start()));
             }
         }
         json.writeStartObject();
         snapshot(snapshot, stale);
         json.writeRaw(new String(cause, StandardCharsets.UTF_8));
+        json.writeRaw(new String(centre, StandardCharsets.UTF_8));
         if (query.getNearest().hasRoad()) {
             road(part);
         }

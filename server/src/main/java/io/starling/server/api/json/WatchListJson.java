@@ -1,12 +1,5 @@
 package io.starling.server.api.json;
 
-import io.starling.api.v1.Circle;
-import io.starling.api.v1.ListedWatch;
-import io.starling.api.v1.Nearest;
-import io.starling.api.v1.Query;
-import io.starling.api.v1.Road;
-import io.starling.api.v1.WatchList;
-import java.nio.charset.StandardCharsets;
 import static io.starling.server.api.json.ByteBuilder.ascii;
 import static io.starling.server.api.json.FenceJson.area;
 import static io.starling.server.api.json.FenceJson.array;
@@ -14,6 +7,14 @@ import static io.starling.server.api.json.FenceJson.filter;
 import static io.starling.server.api.json.FenceJson.key;
 import static io.starling.server.api.json.FenceJson.number;
 import static io.starling.server.api.json.FenceJson.texts;
+
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.ListedWatch;
+import io.starling.api.v1.Nearest;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Road;
+import io.starling.api.v1.WatchList;
+import java.nio.charset.StandardCharsets;
 
 /** Writes the list of watches. Each definition has the form in which a query is sent. */
 public final class WatchListJson {
@@ -69,7 +70,7 @@ public final class WatchListJson {
     }
 
     private static void nearest(Nearest nearest, ByteBuilder out) {
-        centre(nearest.getLon(), nearest.getLat(), out.add(key("nearest")));
+        centre(nearest.getOf(), nearest.getLon(), nearest.getLat(), out.add(key("nearest")));
         out.add(key("k")).whole(nearest.getK());
         if (nearest.hasMaxMeters()) {
             out.add(key("maxMeters")).add(number(nearest.getMaxMeters()));
@@ -87,11 +88,15 @@ public final class WatchListJson {
     }
 
     private static void circle(Circle circle, ByteBuilder out) {
-        centre(circle.getLon(), circle.getLat(), out.add(key("circle")));
+        centre(circle.getOf(), circle.getLon(), circle.getLat(), out.add(key("circle")));
         out.add(key("meters")).add(number(circle.getMeters())).add('}');
     }
 
-    private static void centre(double lon, double lat, ByteBuilder out) {
-        out.add(ascii("{\"lon\":")).add(number(lon)).add(key("lat")).add(number(lat));
+    private static void centre(String id, double lon, double lat, ByteBuilder out) {
+        if (id.isEmpty()) {
+            out.add(ascii("{\"lon\":")).add(number(lon)).add(key("lat")).add(number(lat));
+        } else {
+            out.add(ascii("{\"of\":")).quoted(id);
+        }
     }
 }

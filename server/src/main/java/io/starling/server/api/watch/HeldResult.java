@@ -1,6 +1,8 @@
 package io.starling.server.api.watch;
 
 import io.starling.api.ChangeReader;
+import io.starling.api.v1.Change;
+import io.starling.server.api.json.CentreJson;
 import io.starling.server.api.json.ReadyMembers;
 import io.starling.server.api.json.RoadJson;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -89,7 +91,7 @@ final class HeldResult {
     int toldCount = ChangeReader.NO_COUNT;
     int count = ChangeReader.NO_COUNT;
 
-    /** For a query by road: the fields of each line that name its map, and those that the reader last had. */
+    /** The fields of each line that name its map or its centre, and those that the reader last had. */
     byte[] heading = RoadJson.NONE;
 
     byte[] toldHeading = heading;
@@ -134,7 +136,8 @@ final class HeldResult {
                 case RESET -> {
                     byKey.values().forEach(member -> onGone(member, news));
                     byKey.clear();
-                    heading = RoadJson.of(ChangeReader.parseHeading(change.heading()));
+                    Change reset = ChangeReader.parseHeading(change.heading());
+                    heading = reset.hasCenter() ? CentreJson.of(reset.getCenter()) : RoadJson.of(reset);
                 }
                 case LEFT -> onGone(byKey.remove(change.key()), news);
                 case ENTERED -> put(change.key(), ready.entered(change.member(), measured), news);

@@ -34,7 +34,7 @@ final class ResultLines {
     private long digitsSnapshot = -1;
 
     void write(HeldResult result, News news, LineOutput output) throws IOException {
-        if (result.count != result.toldCount) {
+        if (result.count != result.toldCount || (result.count != ChangeReader.NO_COUNT && isNews(result))) {
             start(result, news, output).add(COUNT).whole(result.count).add('}').add('\n');
         } else if (result.count == ChangeReader.NO_COUNT) {
             sortOut(result, news);

@@ -1,10 +1,5 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.model.geo.Box;
-import io.starling.model.geo.Degrees;
-import io.starling.cluster.port.Encodings;
-import io.starling.model.geo.Footprint;
-import io.starling.model.geo.Polygons;
 import com.google.protobuf.UnknownFieldSet;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Filter;
@@ -12,6 +7,11 @@ import io.starling.api.v1.ListedWatch;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Ring;
+import io.starling.cluster.port.Encodings;
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Footprint;
+import io.starling.model.geo.Polygons;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -74,8 +74,20 @@ public final class Definitions {
     private static Area around(Polygons polygons) {
         Box box = polygons.boxes().stream().reduce(Box::joinedWith).orElseThrow();
         var ring = Ring.newBuilder();
-        IntStream.of(box.west(), box.south(), box.east(), box.south(), box.east(), box.north(), box.west(), box.north(), box.west(), box.south())
+        IntStream.of(
+                        box.west(),
+                        box.south(),
+                        box.east(),
+                        box.south(),
+                        box.east(),
+                        box.north(),
+                        box.west(),
+                        box.north(),
+                        box.west(),
+                        box.south())
                 .forEach(e7 -> ring.addLonLat(Degrees.fromE7(e7)));
-        return Area.newBuilder().addPolygons(Polygon.newBuilder().addRings(ring)).build();
+        return Area.newBuilder()
+                .addPolygons(Polygon.newBuilder().addRings(ring))
+                .build();
     }
 }

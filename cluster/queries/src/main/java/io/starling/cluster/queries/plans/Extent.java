@@ -33,8 +33,7 @@ public record Extent(
         if (!search.isPlain) {
             return EVERYWHERE;
         } else if (search.byIds != null) {
-            Set<String> ids = Set.copyOf(search.byIds.getIds().getValuesList());
-            return new Extent(Box.GLOBE, spot -> ids.contains(spot.id), ids);
+            return ofIds(Set.copyOf(search.byIds.getIds().getValuesList()));
         } else if (search.footprint instanceof Footprint.Area area) {
             return area(area.polygons(), search);
         } else if (search.footprint instanceof Footprint.Disc disc) {
@@ -45,6 +44,10 @@ public record Extent(
             return search.confines == null ? near : near.within(area(search.confines, search));
         }
         return EVERYWHERE;
+    }
+
+    public static Extent ofIds(Set<String> ids) {
+        return new Extent(Box.GLOBE, spot -> ids.contains(spot.id), ids);
     }
 
     /** How far a nearest query's result reaches, given its members and the distance of the last. */

@@ -177,6 +177,10 @@ public abstract class Plan {
         return search.weight();
     }
 
+    public final boolean counts() {
+        return search.counts;
+    }
+
     /** Whether its changes name the members that stay. */
     public final boolean wantsMoves() {
         return search.moves || search.isNearest() || search.byIds != null;
@@ -184,6 +188,11 @@ public abstract class Plan {
 
     public final boolean isResting() {
         return state() == State.RESTING;
+    }
+
+    /** Whether it has been opened or interrupted, and should soon have a result. */
+    public final boolean isUnderWay() {
+        return state() != State.IDLE && !isResting() && !isLive();
     }
 
     /** What it is called in the status. */

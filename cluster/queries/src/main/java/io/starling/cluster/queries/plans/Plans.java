@@ -41,6 +41,7 @@ public final class Plans implements Hosts.Listener {
     public final Searches searches;
 
     public final Costs costs;
+    public final Follows follows;
 
     private final Env env;
     private final Hosts hosts;
@@ -71,6 +72,7 @@ public final class Plans implements Hosts.Listener {
         resting = new Resting(hosts, placer, publisher);
         dear = new DearPlans(table, env.nanos());
         costs = new Costs(table);
+        this.follows = follows;
         idQueries = new IdQueries(follows);
     }
 
@@ -155,10 +157,28 @@ public final class Plans implements Hosts.Listener {
 
     /** Closes it once its reader has had what changes it can get. */
     public void halt(Plan plan) {
-        if (plan.isPlaced() && plan.search.byIds == null) {
-            publisher.interrupt(plan, Upset.MOVED);
+        if (plan.search.byIds == null) {
+            publisher.pause(plan);
         }
         close(plan);
+    }
+
+    /** Gives a nearest query or a circle a new place. Its reader's result holds until the reset that follows. */
+    public void recentre(Plan plan, int lonE7, int latE7) {
+        publisher.pause(plan);
+        Request request = searches.at(plan.search, lonE7, latE7);
+        if (plan.isResting() && !plan.search.isNearest()) {
+            plan.search = request.search();
+            plan.exactAt = 0;
+        } else {
+            open(plan, request, 0);
+        }
+    }
+
+    /** Closes it, and gives it the search for a {@link #recentre}. */
+    public void prepare(Plan plan, Request request) {
+        close(plan);
+        plan.search = request.search();
     }
 
     /** Moves a part of a one-shot query that still waits for a late host to a twin that is ahead. */

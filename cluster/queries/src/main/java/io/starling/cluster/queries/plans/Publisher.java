@@ -164,6 +164,12 @@ final class Publisher {
         }
     }
 
+    /** Publishes what it can, and stops its results. The caller must open or close it. */
+    void pause(Plan plan) {
+        advance(plan);
+        placer.pause(plan, NEVER);
+    }
+
     /** Publishes what it can, and has the plan placed again. Returns false if that has left it idle. */
     boolean interrupt(Plan plan, Upset upset) {
         advance(plan);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.port.Encodings;
 import io.starling.model.BadInput;
 import io.starling.model.LevelSeven;
 import io.starling.model.geo.Degrees;
@@ -32,6 +33,16 @@ public final class Searches {
         if (level.current() < Level.SEVEN) {
             LevelSeven.refuse(query);
         }
+    }
+
+    /** A nearest query or a circle, moved. */
+    Request at(Search search, int lonE7, int latE7) {
+        if (search.isNearest()) {
+            return new Request(search, lonE7, latE7);
+        }
+        Query.Builder query = Encodings.parse(Query.parser(), search.encoded).toBuilder();
+        query.getCircleBuilder().setLon(Degrees.fromE7(lonE7)).setLat(Degrees.fromE7(latE7));
+        return of(query.build(), search.moves);
     }
 
     /** It prepares polygons, which takes milliseconds if they are large. */

@@ -9,6 +9,7 @@ import io.starling.cluster.queries.roads.Atlas;
 import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.cluster.spaces.Account;
 import io.starling.model.BadInput;
+import io.starling.model.Centres;
 import io.starling.model.MapRules;
 import io.starling.model.QueryRules;
 import io.starling.model.SpacePrefix;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param number a watch's version, or a ping's token
  * @param since a watch's, or with a ping how many frames the subscriber has read
  * @param road set if the request is by road
+ * @param centre the id in its {@code of}, if it has one. The request's place then means nothing
  * @param lacksMap whether the error is only that the node does not have the watch's map yet
  */
 record CheckedOp(
@@ -29,6 +31,7 @@ record CheckedOp(
         long since,
         @Nullable Request request,
         @Nullable RoadQuery road,
+        String centre,
         String error,
         boolean lacksMap,
         long arrivedNanos) {
@@ -37,7 +40,16 @@ record CheckedOp(
     static CheckedOp of(Account space, WatchOp op, Searches searches, Atlas atlas, long nowNanos) {
         if (!op.hasWatch()) {
             return new CheckedOp(
-                    op.getOpCase(), op.getUnwatch(), op.getPing(), op.getFramesRead(), null, null, "", false, nowNanos);
+                    op.getOpCase(),
+                    op.getUnwatch(),
+                    op.getPing(),
+                    op.getFramesRead(),
+                    null,
+                    null,
+                    "",
+                    "",
+                    false,
+                    nowNanos);
         }
         Watch watch = op.getWatch();
         Request request = null;
@@ -47,6 +59,10 @@ record CheckedOp(
         try {
             QueryRules.check(watch);
             Query query = watch.getQuery();
+            if (Centres.isIn(query)) {
+                searches.check(query);
+                query = Centres.at(query, Centres.ABSENT).build();
+            }
             if (query.getNearest().hasRoad()) {
                 String name = query.getNearest().getRoad().getMap();
                 road = atlas.find(space.number, name)
@@ -67,7 +83,16 @@ record CheckedOp(
         // A gateway hears of a deletion late, so the old space's results have snapshots of the new one's time too.
         long since = space.mayHaveForerunner ? 0 : watch.getSince();
         return new CheckedOp(
-                op.getOpCase(), watch.getName(), watch.getVersion(), since, request, road, error, lacksMap, nowNanos);
+                op.getOpCase(),
+                watch.getName(),
+                watch.getVersion(),
+                since,
+                request,
+                road,
+                Centres.idOf(watch.getQuery()),
+                error,
+                lacksMap,
+                nowNanos);
     }
 
     long heapBytes() {

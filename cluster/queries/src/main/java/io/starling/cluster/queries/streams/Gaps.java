@@ -32,6 +32,11 @@ final class Gaps {
         ends[number] = OPEN;
     }
 
+    /** Whether the stream's progress may be waiting for it. */
+    boolean isBrief(int number) {
+        return numbers.get(number) && !prolonged.get(number);
+    }
+
     void onPiece(int number) {
         inPieces.set(number, numbers.get(number));
     }

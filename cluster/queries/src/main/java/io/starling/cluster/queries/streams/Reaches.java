@@ -5,6 +5,7 @@ import io.starling.cluster.queries.plans.Plan;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** How far the newest results of a stream's queries reach. Each change stores one word here, and looks at nothing. */
 final class Reaches {
@@ -30,11 +31,29 @@ final class Reaches {
 
     /** 0 unless it is a nearest query. */
     float meters(int number) {
+        Escorts.Escort escort = escort(number);
+        if (escort != null && escort.isAlone()) {
+            return 0;
+        }
         long word = number < words.length ? words[number] : 0;
         return Extent.reach(plans.apply(number), (int) (word >>> Integer.SIZE), Float.intBitsToFloat((int) word));
     }
 
     Extent extent(int number, float meters) {
-        return Extent.of(plans.apply(number), meters);
+        Escorts.Escort escort = escort(number);
+        return escort != null && escort.isAlone() ? escort.ofCentre : Extent.of(plans.apply(number), meters);
+    }
+
+    /** For a query with {@code of}: where else a write could change a result that has not left yet. Otherwise null. */
+    @Nullable
+    Wake wake(int number) {
+        Escorts.Escort escort = escort(number);
+        return escort == null
+                ? null
+                : new Wake(escort.ofCentre, plans.apply(number).isUnderWay() ? escort.former : null);
+    }
+
+    private Escorts.@Nullable Escort escort(int number) {
+        return plans.apply(number) instanceof StandingQuery query ? query.escort : null;
     }
 }

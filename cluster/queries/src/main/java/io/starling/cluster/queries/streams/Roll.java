@@ -102,6 +102,7 @@ public final class Roll {
         long token = Hashing.farmHashFingerprint64()
                 .hashUnencodedChars(env.self() + " " + env.incarnation() + " " + query.stream.serial)
                 .asLong();
-        return HexFormat.of().toHexDigits(token, 12) + "-" + query.number + "-" + Integer.toUnsignedString(query.serial);
+        return HexFormat.of().toHexDigits(token, 12) + "-" + query.number + "-"
+                + Integer.toUnsignedString(query.serial);
     }
 }

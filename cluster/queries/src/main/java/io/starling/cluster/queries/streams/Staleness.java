@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.streams;
 
-import java.util.Optional;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.StaleCause;
@@ -13,6 +12,7 @@ import io.starling.cluster.timeline.Timeline;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +59,12 @@ final class Staleness {
     void onReach(int number) {
         if (touches != null) {
             touches.onReach(number);
+        }
+    }
+
+    void onRecentred(int number) {
+        if (touches != null) {
+            touches.onRecentred(number);
         }
     }
 

@@ -4,6 +4,7 @@ import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.timeline.Reported;
 import io.starling.model.SpacePrefix;
+import org.jspecify.annotations.Nullable;
 
 /** One name in a stream. A watch that replaces the query changes this object and keeps its number. */
 final class StandingQuery extends Plan {
@@ -17,6 +18,9 @@ final class StandingQuery extends Plan {
 
     /** An admin has ended it, and its subscriber cannot be told. So it stays, idle and stale. */
     boolean silenced;
+
+    /** For a query with {@code of}. */
+    Escorts.@Nullable Escort escort;
 
     /** The subscriber has had a whole result, so progress speaks for the query. */
     private boolean answered;

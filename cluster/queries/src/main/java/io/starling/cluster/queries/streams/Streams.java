@@ -93,6 +93,7 @@ public final class Streams {
         this.barrier = barrier;
         watches = new Watches(
                 plans,
+                timeline,
                 commons.room(Commons.Room.STANDING_QUERIES, env.room(), HEAP_PARTS_FOR_QUERIES),
                 commons.count(Commons.Count.STANDING_QUERIES));
         roll = new Roll(env, open, plans, watches);
@@ -123,8 +124,14 @@ public final class Streams {
         return !waiting.isEmpty();
     }
 
+    /** Must come before anything is said of the snapshot. */
+    public void beforeSnapshot(long snapshot) {
+        watches.escorts.haltTrailing(snapshot);
+    }
+
     public void onCut() {
         mapChanges.review(env.nanos());
+        watches.escorts.review(env.nanos());
         ready.clear();
         waiting.removeIf(stream ->
                 stream.operations.isEmpty() && stream.leftBehind.isEmpty() && barrier.hasPassed(stream.openedNanos));

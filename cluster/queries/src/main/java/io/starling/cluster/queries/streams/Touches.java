@@ -50,7 +50,10 @@ final class Touches {
 
         long until;
 
-        Entry(Extent extent, float meters) {
+        final @Nullable Wake wake;
+
+        Entry(Extent extent, float meters, @Nullable Wake wake) {
+            this.wake = wake;
             this.extent = extent;
             this.meters = meters;
             lapMeters = meters;
@@ -111,7 +114,7 @@ final class Touches {
         }
         Entry entry = entries.get(number);
         if (entry == null) {
-            entry = new Entry(reaches.extent(number, meters), meters);
+            entry = new Entry(reaches.extent(number, meters), meters, reaches.wake(number));
             entries.set(number, entry);
             search(number, entry, 0);
         } else if (meters > entry.meters) {
@@ -120,6 +123,15 @@ final class Touches {
             search(number, entry, 0);
         }
         entry.lapMeters = Math.max(entry.lapMeters, meters);
+    }
+
+    void onRecentred(int number) {
+        Entry entry = number < entries.size() ? entries.get(number) : null;
+        if (entry != null && entry.wake != null) {
+            entry.wake.extents.add(entry.extent);
+            entry.extent = reaches.extent(number, entry.meters);
+            search(number, entry, entry.extent, 0);
+        }
     }
 
     void forget(int number) {
@@ -154,6 +166,8 @@ final class Touches {
                 if (entry != null && spots.reach(entry.extent.bounds(), batch)) {
                     search(number, entry, batch);
                     pauseNanos += REST_NANOS_PER_SEARCH;
+                } else if (entry != null) {
+                    searchWake(number, entry, batch);
                 }
             }
             pausesUntilNanos = nowNanos + Math.min(MOST_PAUSE_NANOS, pauseNanos);
@@ -209,6 +223,9 @@ final class Touches {
                     searchAnew(number);
                 }
             }
+            if (entry.wake != null && entry.wake.beginLap() && touched.get(number)) {
+                searchAnew(number);
+            }
             entry.lapMeters = reaches.meters(number);
         }
     }
@@ -225,10 +242,21 @@ final class Touches {
     }
 
     private void search(int number, Entry entry, long afterBatch) {
+        search(number, entry, entry.extent, afterBatch);
+        searchWake(number, entry, afterBatch);
+    }
+
+    private void searchWake(int number, Entry entry, long afterBatch) {
+        if (entry.wake != null) {
+            entry.wake.extents.forEach(extent -> search(number, entry, extent, afterBatch));
+        }
+    }
+
+    private void search(int number, Entry entry, Extent extent, long afterBatch) {
         if (isSpent()) {
             return;
         }
-        spots.search(entry.extent, afterBatch, from, reviewedNanos, touch);
+        spots.search(extent, afterBatch, from, reviewedNanos, touch);
         Spot found = touch.oldest;
         if (found != null) {
             entry.oldest =

@@ -1,11 +1,9 @@
 package io.starling.cluster.queries.streams;
 
-import java.util.function.Consumer;
-import java.util.Optional;
-import io.starling.cluster.timeline.Causes;
-import io.starling.api.v1.StaleCause;
-import io.starling.api.v1.Query;
 import io.starling.api.ChangeBuffer;
+import io.starling.api.ChangeReader;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.StaleCause;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
@@ -13,7 +11,9 @@ import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Touched;
 import io.starling.cluster.queries.roads.RoadQuery;
 import io.starling.cluster.queries.roads.RoadResults;
+import io.starling.cluster.timeline.Causes;
 import io.starling.cluster.timeline.Timeline;
+import io.starling.model.Centres;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ final class WatchStream implements Audience {
 
     /** How many of its queries have had a whole result. */
     int answered;
+
+    /** How many of its queries have {@code of}. */
+    int escorted;
 
     /** It is among the streams with news. */
     boolean listed;
@@ -123,6 +128,8 @@ final class WatchStream implements Audience {
         return query -> {
             if (roads != null && roads.has(number)) {
                 query.getNearestBuilder().clearMaxMeters().getRoadBuilder().setMap(roads.mapOf(number));
+            } else if (numbered(number).escort != null) {
+                Centres.restore(query);
             }
         };
     }
@@ -212,6 +219,10 @@ final class WatchStream implements Audience {
         if (roads != null && roads.has(number)) {
             ChangeBuffer withCosts = roads.convert(number, snapshot, change, offset, length);
             progression.add(number, snapshot, withCosts.array(), 0, withCosts.size(), more, first);
+        } else if (escorted > 0 && ChangeReader.isReset(change, offset, length) && numbered(number).escort != null) {
+            ChangeBuffer headed =
+                    Objects.requireNonNull(numbered(number).escort).head(snapshot, change, offset, length);
+            progression.add(number, snapshot, headed.array(), 0, headed.size(), more, first);
         } else {
             progression.add(number, snapshot, change, offset, length, more, first);
         }

@@ -5,6 +5,7 @@ import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.spaces.Account;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.model.Limits;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +18,17 @@ final class Watches {
     private static final long QUERY_BYTES = 200;
 
     final QueryRoom room;
+    final Escorts escorts;
 
     private final Plans plans;
     private final AtomicLong queriesOfNode;
     private int queries;
 
-    Watches(Plans plans, QueryRoom room, AtomicLong queriesOfNode) {
+    Watches(Plans plans, Timeline timeline, QueryRoom room, AtomicLong queriesOfNode) {
         this.queriesOfNode = queriesOfNode;
         this.plans = plans;
         this.room = room;
+        escorts = new Escorts(plans, timeline, this);
     }
 
     int queries() {
@@ -54,7 +57,12 @@ final class Watches {
                 stream.inbox.account.countQueries(1);
             }
             query.version = op.number();
-            plans.open(query, request, op.since());
+            escorts.remove(query);
+            if (op.centre().isEmpty()) {
+                plans.open(query, request, op.since());
+            } else {
+                escorts.add(query, request, op.centre());
+            }
             stream.forget(query);
             stream.rankBy(query, op.road());
             receipt.setNumber(query.number);
@@ -87,6 +95,7 @@ final class Watches {
     /** Takes a query's plan away for good, and lets it go stale. */
     void silence(StandingQuery query) {
         query.silenced = true;
+        escorts.remove(query);
         halt(query);
         query.stream.rankBy(query, null);
     }
@@ -107,6 +116,7 @@ final class Watches {
     }
 
     void release(StandingQuery query) {
+        escorts.remove(query);
         plans.close(query);
         room.charge(-bytesOf(query));
         queries--;
