@@ -81,7 +81,8 @@ export class WatchState implements Watch {
     if (this.answered && this.#snapshot >= (this.#shown?.snapshot ?? 0)) {
       const objects = (this.#objects ??= [...this.#members.values()]);
       const stale = performance.now() >= this.#freshUntil;
-      this.#shown = { snapshot: this.#snapshot, stale, objects, count: this.#count ?? objects.length, ...this.#heading };
+      const count = this.#count ?? objects.length;
+      this.#shown = { snapshot: this.#snapshot, stale, objects, count, ...this.#heading };
     } else if (this.#shown) {
       this.#shown = { ...this.#shown, stale: true };
     }

@@ -36,7 +36,7 @@ public final class PlanOptions {
             names = "--scenario",
             paramLabel = "NAME",
             description =
-                    "rush (the default), stadium, overload, awkward, ahead, shortage, fleets, gates, pulse, depots, batteries, fences, roads, roads_shortage, roads_scarce, or mixed, which the seed draws.")
+                    "rush (the default), stadium, overload, awkward, ahead, shortage, fleets, gates, pulse, depots, batteries, fences, roads, roads_shortage, roads_scarce, ages, escorts, or mixed, which the seed draws.")
     private Scenario scenario = Scenario.RUSH;
 
     @Option(names = "--burst", paramLabel = "X", description = "overload: X times the usual reports. Default: 4.")

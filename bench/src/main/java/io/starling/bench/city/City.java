@@ -33,7 +33,7 @@ public record City(
         Traffic traffic = new Traffic(plan, traits, atlas, random.split());
         Stadium stadium = new Stadium(traits.crowd, atlas.roads(0), random.split());
         Fleet fleet = new Fleet(plan, traits, random.nextLong(), atlas, traffic, stadium);
-        Questions questions = new Questions(plan, traits.byRoad, random.nextLong(), atlas, fleet, traffic, stadium);
+        Questions questions = new Questions(plan, traits, random.nextLong(), atlas, fleet, traffic, stadium);
         if (plan.scenario() == Scenario.MIXED) {
             new Budget(plan, fleet, questions).fit(traits.standing);
         }

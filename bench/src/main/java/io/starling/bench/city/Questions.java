@@ -7,6 +7,7 @@ import io.starling.bench.plan.Askers.Area;
 import io.starling.bench.plan.Askers.Nearest;
 import io.starling.bench.plan.Askers.Place;
 import io.starling.bench.plan.Plan;
+import io.starling.bench.plan.Traits;
 import io.starling.bench.plan.Wish;
 import io.starling.bench.roads.Atlas;
 import io.starling.bench.roads.CityMaps;
@@ -33,6 +34,10 @@ public final class Questions {
 
     private static final double METERS_PER_SECOND = 15;
 
+    /** The area to which some nearest queries keep. It lies to one side, so that not all are inside it. */
+    private static final Area CONFINES = Area.polygon(400, 12, 0.3);
+
+    private final Traits.Further further;
     private final boolean byRoad;
     private final long seed;
     private final Atlas atlas;
@@ -41,8 +46,9 @@ public final class Questions {
     private final Stadium stadium;
     private final Crowding crowding;
 
-    Questions(Plan plan, boolean byRoad, long seed, Atlas atlas, Fleet fleet, Traffic traffic, Stadium stadium) {
-        this.byRoad = byRoad;
+    Questions(Plan plan, Traits traits, long seed, Atlas atlas, Fleet fleet, Traffic traffic, Stadium stadium) {
+        byRoad = traits.byRoad;
+        further = traits.further;
         this.seed = seed;
         this.atlas = atlas;
         this.fleet = fleet;
@@ -64,7 +70,10 @@ public final class Questions {
         if (kind.shape() instanceof Nearest nearest && nearest.excludes() > 0) {
             traveller = exclude(nearest.excludes(), character, query);
         }
-        if (kind.place() == Place.BUSIEST_DISTRICT) {
+        int centre = kind.place() == Place.OBJECT ? anyObject(Dice.roll(character, 2)) : -1;
+        if (centre >= 0) {
+            traveller = fleet.travellerOf(centre);
+        } else if (kind.place() == Place.BUSIEST_DISTRICT) {
             traveller = traffic.inBusiestDistrict(traveller);
         }
         if (!kind.wish().equals(Wish.ANYONE)) {
@@ -86,7 +95,20 @@ public final class Questions {
             fix.x = fix.x + 20 * Dice.unit(offset, 0) - 10;
             fix.y = fix.y + 20 * Dice.unit(offset, 1) - 10;
         }
-        query.getNearestBuilder().setLon(projection.lon(fix.x)).setLat(projection.lat(fix.y));
+        if (centre >= 0) {
+            query.getNearestBuilder().setOfBytes(fleet.ids().of(centre));
+        } else {
+            query.getNearestBuilder().setLon(projection.lon(fix.x)).setLat(projection.lat(fix.y));
+        }
+        long lots = Dice.roll(character, 3);
+        if (Dice.unit(lots, 0) < further.agedShare()) {
+            query.getFilterBuilder().setMaxAgeSeconds(further.maxAgeSeconds());
+        }
+        if (Dice.unit(lots, 1) < further.confinedShare() && ((Nearest) kind.shape()).aheadSeconds() == 0) {
+            Query.Builder area = Query.newBuilder();
+            new Drawing(projection, CONFINES, CONFINES.size(), character).addTo(area, fix.x + CONFINES.size(), fix.y);
+            query.getNearestBuilder().setWithin(area.getWithin());
+        }
         return new Question(nearest((Nearest) kind.shape(), character, query), false, group);
     }
 
@@ -100,12 +122,14 @@ public final class Questions {
                 fix.x = (2 * Dice.unit(roll, 0) - 1) * atlas.roads(0).halfWidth;
                 fix.y = (2 * Dice.unit(roll, 1) - 1) * atlas.roads(0).halfHeight;
             }
-            case TRAFFIC, BUSIEST_DISTRICT, MAP -> traffic.place(traveller, time, fix);
+            case TRAFFIC, BUSIEST_DISTRICT, OBJECT, MAP -> traffic.place(traveller, time, fix);
         }
         if (place == Place.CROWD || place == Place.GATE) {
             return Group.STADIUM;
         }
-        return place != Place.TRAFFIC || crowding.isHottest(fix) ? Group.HOTTEST : Group.ORDINARY;
+        return (place != Place.TRAFFIC && place != Place.OBJECT) || crowding.isHottest(fix)
+                ? Group.HOTTEST
+                : Group.ORDINARY;
     }
 
     /** Leaves out some objects, and returns the traveller of one, for the asker to go along with. */

@@ -5,6 +5,7 @@ import io.starling.bench.city.Questions.Question;
 import io.starling.bench.oracle.Samples;
 import io.starling.bench.record.Sample;
 import io.starling.client.QueryResult;
+import io.starling.model.Centres;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -101,10 +102,15 @@ final class Inspector {
             return false;
         }
         Question question = subscriber.questionAt(asked.due());
+        if (Centres.isIn(question.query()) && result.center().isEmpty()) {
+            return false;
+        }
         Sample.Builder sample = Sample.newBuilder()
                 .setKind(result.snapshot() > subscriber.resultSnapshot() ? Sample.Kind.UNCHANGED : Sample.Kind.RESULT)
                 .setName(subscriber.query().name() + "/" + asked.version())
-                .setQuery(question.query())
+                .setQuery(result.center()
+                        .map(centre -> Centres.at(question.query(), centre).build())
+                        .orElse(question.query()))
                 .setSnapshot(result.snapshot())
                 .setMap(result.map())
                 .setOffRoad(result.offRoad());

@@ -18,7 +18,10 @@ interface Assertion {
     static Assertion of(Sample sample, Ids ids) {
         Query query = sample.getQuery();
         if (query.hasNearest()) {
-            return new NearestAssertion(sample, ids);
+            var nearest = new NearestAssertion(sample, ids);
+            return query.getNearest().hasWithin()
+                    ? new Confined(nearest, new Outline(query.getNearest().getWithin()))
+                    : nearest;
         }
         Circle circle = query.getCircle();
         return query.hasCircle()
@@ -41,6 +44,34 @@ interface Assertion {
     /** Returns what is wrong with the answer whatever the fleet did. */
     default @Nullable String flaw() {
         return null;
+    }
+
+    /** For a query that does not look ahead. */
+    record Confined(Assertion nearest, Outline outline) implements Assertion {
+        @Override
+        public List<Bounds> reach() {
+            return outline.bounds();
+        }
+
+        @Override
+        public boolean mayCover(Fix fix) {
+            return nearest.mayCover(fix) && outline.contains(fix.lonE7, fix.latE7);
+        }
+
+        @Override
+        public boolean allowsOutsider(Fix fix) {
+            return !outline.contains(fix.lonE7, fix.latE7) || nearest.allowsOutsider(fix);
+        }
+
+        @Override
+        public boolean allowsMember(int index, Fix fix) {
+            return outline.contains(fix.lonE7, fix.latE7) && nearest.allowsMember(index, fix);
+        }
+
+        @Override
+        public @Nullable String flaw() {
+            return nearest.flaw();
+        }
     }
 
     record InPolygons(Outline outline) implements Assertion {

@@ -1,6 +1,7 @@
 package io.starling.bench.oracle;
 
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Filter;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
@@ -108,6 +109,15 @@ final class Trial {
     }
 
     private boolean fits(int index, History.State state, Fix fix, boolean marked) {
+        Filter filter = sample.getQuery().getFilter();
+        if (filter.hasMaxAgeSeconds()) {
+            boolean unsure = state.applied() == Fates.UNKNOWN;
+            if (unsure
+                    ? index < 0
+                    : (sample.getSnapshot() - state.applied()) / 1000 > Math.round(1000 * filter.getMaxAgeSeconds())) {
+                return index < 0;
+            }
+        }
         if (index < 0) {
             return !sieve.passes(fix, marked) || assertion.allowsOutsider(fix);
         }

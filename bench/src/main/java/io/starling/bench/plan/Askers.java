@@ -25,6 +25,8 @@ public record Askers(
         GATE,
         /** On a pile. */
         PILE,
+        /** Around an object, which it names in {@code of}. For nearest queries that do not look ahead. */
+        OBJECT,
         /** Spread evenly over the first town, wherever its traffic is. */
         TOWN,
         /** Anywhere on the map. For areas, whose size is then a share of the map. */

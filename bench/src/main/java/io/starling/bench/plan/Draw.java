@@ -12,6 +12,9 @@ import java.util.Locale;
 
 /** Draws the traits of {@code mixed}. A seed draws the same ones at every scale. */
 final class Draw {
+    /** Lower seeds draw nothing that needs level 7. */
+    private static final long FIRST_SEED_ASKING_FURTHER = 100_000_000;
+
     private static final int MOST_CROWDED = 50_000;
 
     /** With those that report evenly, and repeats and marks, this stays under 600,000 in 100 ms. */
@@ -47,6 +50,30 @@ final class Draw {
         drawCrowds();
         drawIncident();
         new QueryDraw(plan, traits, chance, incident).drawAll();
+        if (plan.seed() >= FIRST_SEED_ASKING_FURTHER) {
+            drawFurther();
+        }
+    }
+
+    private void drawFurther() {
+        double longest = traits.vehicles.stream()
+                .mapToDouble(Vehicles::everySeconds)
+                .max()
+                .orElseThrow();
+        traits.further = new Traits.Further(
+                Math.ceil(10 * longest * chance.magnitude(0.9, 10)) / 10, chance.between(0, 1), chance.between(0, 0.3));
+        double centredShare = chance.between(0, 0.125);
+        for (int i = traits.standing.size() - 1; i >= 0; i--) {
+            Askers kind = traits.standing.get(i);
+            Askers centred = Scenarios.part(kind, centredShare);
+            if (kind.place() == Askers.Place.TRAFFIC
+                    && kind.shape() instanceof Askers.Nearest nearest
+                    && nearest.aheadSeconds() == 0
+                    && centred.count() > 0) {
+                traits.standing.set(i, kind.counting(kind.count() - centred.count()));
+                traits.standing.add(centred.at(Askers.Place.OBJECT).stepping(Stretch.NEVER));
+            }
+        }
     }
 
     private void drawLand() {

@@ -32,6 +32,10 @@ public enum Scenario {
     ROADS_SHORTAGE,
     /** {@link #ROADS} with a hundredth as many free cars. */
     ROADS_SCARCE,
+    /** Every nearest query has {@code maxAgeSeconds}. */
+    AGES,
+    /** An eighth of the standing nearest queries have an object as their centre. */
+    ESCORTS,
     /** The seed draws every trait, and one incident. */
     MIXED
 }

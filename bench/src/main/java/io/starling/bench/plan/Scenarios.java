@@ -52,6 +52,8 @@ public final class Scenarios {
             case ROADS -> setting.roads();
             case ROADS_SHORTAGE -> setting.roads().shortage();
             case ROADS_SCARCE -> setting.roads().scarce();
+            case AGES -> setting.traits.further = new Traits.Further(20, 1, 0);
+            case ESCORTS -> setting.escorts();
             case MIXED -> new Draw(plan, setting.traits).drawAll();
         }
         return setting.traits;
@@ -105,6 +107,10 @@ public final class Scenarios {
     private Scenarios roads() {
         traits.byRoad = true;
         return this;
+    }
+
+    private void escorts() {
+        ask(part(riders, 0.875), part(riders, 0.125).at(Place.OBJECT).stepping(Stretch.NEVER), blocks);
     }
 
     private void scarce() {

@@ -112,6 +112,17 @@ public final class Traits {
         }
     }
 
+    /**
+     * What nearest queries add, from level 7 on.
+     *
+     * @param agedShare the part that has {@code maxAgeSeconds}
+     * @param confinedShare the part that keeps to an area nearby, of those that do not look ahead
+     */
+    public record Further(double maxAgeSeconds, double agedShare, double confinedShare) {
+        public static final Further NONE = new Further(0, 0, 0);
+    }
+
+    public Further further = Further.NONE;
     public Land land = new Land(13.4, 52.5, 1, 0, 1);
     public final List<Vehicles> vehicles = new ArrayList<>();
     public IdForm ids = new IdForm(20, 36, false);
@@ -184,6 +195,9 @@ public final class Traits {
         lines.add(crowd + ", " + piles);
         standing.forEach(kind -> lines.add("Standing: " + kind));
         oneShots.forEach(kind -> lines.add("Each second: " + kind));
+        if (!further.equals(Further.NONE)) {
+            lines.add(further.toString());
+        }
         lines.add("Incident: " + incident);
         return lines;
     }

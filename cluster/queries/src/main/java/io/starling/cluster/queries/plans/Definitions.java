@@ -25,7 +25,7 @@ public final class Definitions {
 
     private Definitions() {}
 
-    /** @param asAsked undoes what the stream has changed in it */
+    /** Takes a way to undo what the stream has changed in the query. */
     public static void describe(Plan plan, Consumer<Query.Builder> asAsked, ListedWatch.Builder to) {
         Search search = plan.search;
         Query.Builder query =
