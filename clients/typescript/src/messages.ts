@@ -165,6 +165,7 @@ export interface SentResult {
   count?: number;
   map?: string;
   offRoad?: true;
+  center?: Center | null;
 }
 
 export function toMember({ ageMs, ...fields }: SentMember, snapshot: number): Member {
