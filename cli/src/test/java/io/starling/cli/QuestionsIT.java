@@ -79,6 +79,7 @@ class QuestionsIT extends EndToEnd {
             assertThat(starling.run("watches --server " + address))
                     .contains(id, "dispatch", "escort", "1 of 1 watches");
             starling.run("watches --end " + id + " --server " + address);
+            assertThat(call(address + "/v1/watches", null)).isEqualTo("{\"total\":0,\"watches\":[]}\n");
             assertThat(next(heard)).asString().contains("An admin has ended this watch");
             assertThat(starling.run("watches --end " + id + " --server " + address, 1))
                     .contains("no watch");

@@ -198,8 +198,11 @@ public final class FenceJson {
     }
 
     static void array(int count, ByteBuilder out, IntConsumer element) {
+        out.add('[');
         for (int i = 0; i < count; i++) {
-            out.add(i == 0 ? '[' : ',');
+            if (i > 0) {
+                out.add(',');
+            }
             element.accept(i);
         }
         out.add(']');
