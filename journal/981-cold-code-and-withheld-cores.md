@@ -1,6 +1,6 @@
 # Cold code and withheld cores
 
-Nothing of this was kept. All runs were on 12 cores of a shared VM, unless they say otherwise.
+Only the last section's changes were kept. All runs were on 12 cores of a shared VM, unless they say otherwise.
 
 ## Where a cold node's time goes
 
@@ -35,3 +35,11 @@ The commit "Measure an actor's long turns in CPU time" excused such waits, and t
 | By CPU time | 3.3 | 32 | 200 | 146 |
 
 On one thread the stages' gaps add up, and on several they overlap. These gaps do not make waking an idle core dear, as a real host does, so the result may differ there.
+
+## A hiccup that the list of late writes made long
+
+Every turn of over 90 ms was logged with its stacks, in a cold `shortage` at 0.35 on three nodes. The worst second began with a pause of 85 ms. Writes then failed over, and their first gateway listed them as late.
+That code had never run. The gateway's turn took 289 ms, enough for a seal, and the ledgers and all query threads then took 150 to 220 ms each for the spots. The p99 reached 1.3 s.
+
+A list held 50,000 writes and took a quarter of that in one turn. It now holds 20,000, and takes 5,200 in a turn. Half of that was too slow for 20,000 at once in `LocalStalenessTest`. The writes that one gateway has under way at the full load are no longer listed at all.
+The Java client likewise counted only the writes that were due to be named, so the first of a general stall seemed few. It now counts those of the next 100 ms too. Neither change was timed alone.

@@ -71,6 +71,21 @@ class NamedWritesTest extends TwoGateways {
     }
 
     @Test
+    void theFirstWritesOfAStallAreNotNamedSinceTooManyFollow() {
+        StarlingClient client = connect(options(first).pinned(true));
+        for (int millis = 0; millis < 100; millis += 10) {
+            for (int car = 0; car < 3000; car++) {
+                var unused = client.write(
+                        Writes.update(millis + "-" + car, 1, 13, 52).build());
+            }
+            time.advance(10);
+        }
+        time.advance(400);
+
+        assertThat(names).isEmpty();
+    }
+
+    @Test
     void aWriteCountsAgainWithItsWholeAgeOnceItsNameHasLapsed() {
         StarlingClient client = connect(options(first).pinned(true).name("depot"));
         report(client, 1);

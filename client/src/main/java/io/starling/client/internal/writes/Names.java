@@ -16,6 +16,9 @@ final class Names {
     /** Few writes wait for so long, and it leaves time to try several nodes before one is late. */
     static final long DUE_NANOS = 200 * Loop.MILLI;
 
+    /** Writes that have waited this long will be due next. In a stall, the first to be due would otherwise seem few. */
+    private static final long COUNTED_NANOS = DUE_NANOS / 2;
+
     private static final long RENEW_NANOS = 1_000 * Loop.MILLI;
 
     /** A node keeps a name half a second longer, for the pongs that have passed it. */
@@ -101,7 +104,7 @@ final class Names {
 
     /** Takes the batches whose writes count against results. Returns what is to be sent now. */
     Optional<Offer> due(Stream<Batch> batches, boolean uplinkIsIdle, long now) {
-        List<Batch> old = batches.filter(batch -> batch.triedNanos(Batch.NEVER) <= now - DUE_NANOS)
+        List<Batch> old = batches.filter(batch -> batch.triedNanos(Batch.NEVER) <= now - COUNTED_NANOS)
                 .toList();
         if (now < pausedUntilNanos || old.stream().mapToLong(Batch::size).sum() > MOST_WRITES) {
             return Optional.empty();

@@ -10,6 +10,7 @@ import java.util.List;
 final class FailedRows {
     private final ByteBuffer rows;
     private final BitSet found = new BitSet(0);
+    private final int listBytes;
     private int unfound;
     private int given;
 
@@ -22,11 +23,17 @@ final class FailedRows {
                     .copyTo(rows.put((byte) failed.shard()).putInt(failed.row().size()));
         }
         rows.flip();
+        listBytes = writes.stream().mapToInt(LateWrite::bytesOf).sum();
         unfound = writes.size();
     }
 
     int bytes() {
         return rows.capacity();
+    }
+
+    /** What they count as in a list of late writes. */
+    int listBytes() {
+        return listBytes;
     }
 
     boolean hasNext() {

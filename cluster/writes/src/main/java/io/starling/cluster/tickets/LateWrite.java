@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One write in a node's list. */
 final class LateWrite {
+    /** However short a write is, every gateway and its object's copies have work with it, just when time is short. */
+    private static final int LEAST_BYTES = 100;
+
     static final Comparator<LateWrite> OLDEST_FIRST = Comparator.comparing(
                     (LateWrite write) -> write.question.ticket(), TicketBook.OLDEST_FIRST)
             .thenComparingLong(write -> write.number);
@@ -67,6 +70,10 @@ final class LateWrite {
     }
 
     int bytes() {
-        return question.write().row().size();
+        return bytesOf(question.write());
+    }
+
+    static int bytesOf(FailedRow write) {
+        return Math.max(LEAST_BYTES, write.row().size());
     }
 }

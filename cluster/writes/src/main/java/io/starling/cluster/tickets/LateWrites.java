@@ -38,11 +38,11 @@ import java.util.stream.Collectors;
  * listed, or whose list does not arrive, makes its whole space stale.
  */
 public final class LateWrites {
-    /** It holds 50,000 usual reports. */
+    /** It holds 20,000 usual reports. More would touch most queries of a city anyway. */
     private static final long MOST_BYTES = 2 << 20;
 
-    /** What a write and the following of its object take in memory, for each byte of a usual row. */
-    private static final int HEAP_PER_BYTE = 20;
+    /** What a write and the following of its object take in memory, for each byte that it counts as. */
+    private static final int HEAP_PER_BYTE = 8;
 
     private static final int ROOM_PARTS = 8;
 

@@ -273,14 +273,14 @@ public final class TicketBook {
     /** It is in the list no more, and may be taken again. */
     synchronized void giveBack(Entry ticket) {
         if (ticket.rows != null && ticket.page.untaken.add(ticket)) {
-            ticket.page.untakenBytes += ticket.rows.bytes();
+            ticket.page.untakenBytes += ticket.rows.listBytes();
             ticket.page.unlisted.add(ticket);
         }
     }
 
     private static void take(Entry ticket) {
         if (ticket.rows != null && ticket.page.untaken.remove(ticket)) {
-            ticket.page.untakenBytes -= ticket.rows.bytes();
+            ticket.page.untakenBytes -= ticket.rows.listBytes();
         }
     }
 
@@ -344,7 +344,7 @@ public final class TicketBook {
             if (rows != null) {
                 page.unasked.add(ticket);
                 page.untaken.add(ticket);
-                page.untakenBytes += rows.bytes();
+                page.untakenBytes += rows.listBytes();
                 page.blind.remove(ticket);
             }
         } else {
