@@ -25,6 +25,9 @@ public final class WriteHeaders {
     public static final Metadata.Key<String> DIALED =
             Metadata.Key.of("starling-dialed", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** Up to 16 random hexadecimal digits, which tell a sender's request numbers from those of all others. */
+    public static final Metadata.Key<String> RUN = Metadata.Key.of("starling-run", Metadata.ASCII_STRING_MARSHALLER);
+
     /** For a change of fences or spaces, what {@code WriteRequest.sent} is for writes. It is -1 while the time is not known. */
     public static final Metadata.Key<String> SENT = Metadata.Key.of("starling-sent", Metadata.ASCII_STRING_MARSHALLER);
 

@@ -72,6 +72,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile int packing;
     volatile int creditMs;
     volatile boolean takesNames;
+    final List<Long> settled = new CopyOnWriteArrayList<>();
 
     /** Gets each request that says what its sender holds. */
     volatile Consumer<WriteRequest> onWord = word -> {};
@@ -228,6 +229,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 lastWords.put(replies, request);
                 onWord.accept(request);
             }
+            settled.addAll(request.getSettledList());
             if (request.getBehind()) {
                 saidBehind.add(replies);
             } else if (request.hasBehind()) {
@@ -237,6 +239,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 onWrite.accept(request, replies);
             } else if (!silent && !frozen.contains(replies)) {
                 replies.onNext(WriteReply.newBuilder()
+                        .setNumber(request.getNumber())
                         .setPacking(packing)
                         .setCreditMs(creditMs)
                         .setTakesNames(takesNames)

@@ -24,6 +24,8 @@ public final class Batch {
     /** The attempts that these writes have had. */
     final int failures;
 
+    final Attempts attempts;
+
     /** Why the last attempt failed, or empty. */
     String reason = "";
 
@@ -66,7 +68,12 @@ public final class Batch {
     private long triedNanos = NEVER;
 
     public Batch(int failures) {
+        this(failures, new Attempts());
+    }
+
+    private Batch(int failures, Attempts attempts) {
         this.failures = failures;
+        this.attempts = attempts;
     }
 
     public void add(Submission submission, int index) {
@@ -142,7 +149,7 @@ public final class Batch {
 
     /** An empty batch for some of its writes, which have had so many attempts by then. */
     Batch successor(int failures, String reason) {
-        Batch next = new Batch(failures);
+        Batch next = new Batch(failures, attempts);
         next.reason = reason;
         next.startNanos = startNanos;
         return next;

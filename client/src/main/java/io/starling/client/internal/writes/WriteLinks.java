@@ -25,6 +25,8 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +137,7 @@ final class WriteLinks {
     private final Backoff backoff;
     private final Probation probation;
     private final Allowance repeats = new Allowance();
+    private final Settled settled = new Settled();
     private final ClusterClock clock = new ClusterClock();
     private final long sender = ThreadLocalRandom.current().nextLong() | 1;
     private final boolean live;
@@ -282,6 +285,13 @@ final class WriteLinks {
         return probation.trusted(able, link -> link.gateway);
     }
 
+    /** None of the batch's writes will be sent again. */
+    void onConcluded(Batch batch) {
+        if (live) {
+            batch.attempts.madeGood().forEach(attempt -> settled.add(attempt, loop.now()));
+        }
+    }
+
     boolean isHolding() {
         return holdingSinceNanos != Batch.NEVER || droppedNanos > 0;
     }
@@ -333,7 +343,8 @@ final class WriteLinks {
         List.copyOf(links).forEach(Link::keepsToCluster);
         // Rather than wait for the directory to miss them, writes go to a gateway that drains or stands by.
         boolean isStuck = !wanted.isEmpty() && isHolding() && links.stream().allMatch(WriteLink::isQuiet);
-        for (String gateway : isStuck ? directory.listeners() : wanted) {
+        Set<String> untold = settled.gateways(now);
+        for (String gateway : Stream.concat((isStuck ? directory.listeners() : wanted).stream(), untold.stream()).toList()) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
                 open(gateway, now);
             }
@@ -351,7 +362,10 @@ final class WriteLinks {
         boolean anyLive = links.stream().anyMatch(link -> link.isLive(now) && wanted.contains(link.gateway));
         for (WriteLink link : List.copyOf(links)) {
             link.giveUpOverdue(now);
-            link.tick(now, anyLive, wanted.contains(link.gateway));
+            if (untold.contains(link.gateway)) {
+                link.tellSettled(now);
+            }
+            link.tick(now, anyLive, wanted.contains(link.gateway) || untold.contains(link.gateway));
         }
     }
 
@@ -397,6 +411,9 @@ final class WriteLinks {
 
         /** What to do with the answer to each request whose writes are only to be accounted for, by its number. */
         private final Map<Long, Consumer<WriteReply>> offers = new HashMap<>();
+
+        /** The settled requests whose word it has yet to answer. */
+        private final Set<Long> telling = new HashSet<>();
 
         /** When the heartbeats were sent that have had no reply. */
         private final Queue<Long> beats = new ArrayDeque<>();
@@ -462,6 +479,7 @@ final class WriteLinks {
             unanswered.put(
                     newestNumber, new Request(newestNumber, window.take(batch.size(), now), batch, answeredBytes));
             unansweredBytes += batch.bytes();
+            batch.attempts.onSent(gateway, newestNumber);
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(now);
             long deadline = sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI;
@@ -511,6 +529,20 @@ final class WriteLinks {
                     onNamed(some.waitedNanos + loop.now() - now);
                 }
             });
+        }
+
+        void tellSettled(long now) {
+            List<Long> numbers = wasHeard() ? settled.next(gateway, telling) : List.of();
+            if (!takesNames) {
+                settled.forget(gateway, numbers);
+            } else if (!numbers.isEmpty()) {
+                telling.addAll(numbers);
+                var request = WriteRequest.newBuilder().addAllSettled(numbers).setSent(clock.millisAt(now));
+                offer(request, now, reply -> {
+                    numbers.forEach(telling::remove);
+                    settled.forget(gateway, numbers);
+                });
+            }
         }
 
         private void offer(WriteRequest.Builder request, long now, Consumer<WriteReply> whenAnswered) {
@@ -577,6 +609,7 @@ final class WriteLinks {
         protected Metadata headers() {
             Metadata headers = super.headers();
             headers.put(WriteHeaders.DIALED, Addresses.dialed(gateway));
+            headers.put(WriteHeaders.RUN, Long.toHexString(sender));
             if (hasteNanos > 0) {
                 headers.put(WriteHeaders.PATIENCE_MS, PATIENCE_MS);
             }

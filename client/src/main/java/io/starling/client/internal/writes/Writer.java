@@ -550,6 +550,8 @@ public final class Writer implements WriteLinks.Listener {
         retry.forEach((submission, index) -> holders.claim(submission, index, retry));
         if (retry.size() > 0) {
             resting.add(retry);
+        } else {
+            links.onConcluded(batch);
         }
         if (batch.waiting != null) {
             blocking--;
@@ -583,6 +585,7 @@ public final class Writer implements WriteLinks.Listener {
                     Names.triedNanos(submission, from, to, triedNanos, now),
                     now);
         }
+        batch.attempts.onDropped();
         stopFor(cause);
         submission.results.setRefused(from, to, cause);
         onSettled(submission, to - from);

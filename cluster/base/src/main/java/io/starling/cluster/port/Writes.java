@@ -11,7 +11,9 @@ import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ public final class Writes {
     }
 
     private static final int OP_TAG = Write.OP_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+
+    private static final int MOST_SETTLED = 1_024;
 
     private final byte[] bytes;
     private final int length;
@@ -49,6 +53,8 @@ public final class Writes {
     private long holdingNanos;
     private long sender;
     private String senderName = "";
+    private long senderRun;
+    private List<Long> settled = List.of();
 
     /** Only a packed request has one. Its run lies in the range that follows. */
     private @Nullable Legend legend;
@@ -106,6 +112,14 @@ public final class Writes {
             } else if (field.number() == WriteRequest.SENDER_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_FIXED64) {
                 sender = field.value();
+            } else if (field.number() == WriteRequest.SETTLED_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                for (Cursor in = new Cursor().open(bytes, field.start(), field.end()); in.hasMore(); ) {
+                    addSettled(in.varint());
+                }
+            } else if (field.number() == WriteRequest.SETTLED_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                addSettled(field.value());
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
@@ -118,6 +132,14 @@ public final class Writes {
 
     private static long millisAsNanos(Fields field) {
         return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong((int) field.value()));
+    }
+
+    private void addSettled(long request) {
+        if (settled.size() == MOST_SETTLED) {
+            throw new Cursor.Broken("settled has over " + MOST_SETTLED + " numbers");
+        }
+        settled = settled.isEmpty() ? new ArrayList<>() : settled;
+        settled.add(request);
     }
 
     private void countPacked() {
@@ -148,6 +170,7 @@ public final class Writes {
         var copy = new Writes(Arrays.copyOf(bytes, length), length);
         copy.restricted = restricted;
         copy.senderName = senderName;
+        copy.senderRun = senderRun;
         return copy;
     }
 
@@ -221,6 +244,21 @@ public final class Writes {
 
     public String senderName() {
         return senderName;
+    }
+
+    /** Takes what tells its sender's numbers from those of others, or 0. */
+    public Writes ofRun(long run) {
+        senderRun = run;
+        return this;
+    }
+
+    public long senderRun() {
+        return senderRun;
+    }
+
+    /** The earlier requests of the same run whose writes have all had their outcomes since. */
+    public List<Long> settled() {
+        return settled;
     }
 
     public Writes withCopies(Copies possible) {

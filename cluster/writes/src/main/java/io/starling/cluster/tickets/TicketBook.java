@@ -3,6 +3,9 @@ package io.starling.cluster.tickets;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets;
+import io.starling.cluster.port.Writes;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.stream.Stream;
 import io.starling.cluster.wire.Edition;
 import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
@@ -27,6 +30,12 @@ public final class TicketBook {
     private static final long MOST_BYTES = 64 << 20;
     private static final int ROOM_PARTS = 16;
     private static final int OVERHEAD_BYTES = 200;
+
+    /** A request may be read after the word that it is settled, if that came on a newer connection. */
+    private static final int MOST_SETTLED = 4_096;
+
+    /** One request of one sender. */
+    private record Attempt(long run, long number) {}
 
     static final Comparator<Entry> OLDEST_FIRST = (one, other) -> one.triedNanos != other.triedNanos
             ? Long.signum(one.triedNanos - other.triedNanos)
@@ -66,6 +75,9 @@ public final class TicketBook {
                 ? Long.signum(one.lapseNanos - other.lapseNanos)
                 : Long.compare(one.number, other.number));
 
+        /** The newest requests whose senders have had their outcomes elsewhere. */
+        final ObjectLinkedOpenHashSet<Attempt> settled = new ObjectLinkedOpenHashSet<>(0);
+
         @Nullable
         Entry overflow;
 
@@ -85,6 +97,7 @@ public final class TicketBook {
         private volatile boolean failed;
         private volatile boolean closed;
         private @Nullable FailedRows rows;
+        private @Nullable Attempt attempt;
         private int charged;
 
         private Entry(Page page, long triedNanos, String sender) {
@@ -105,6 +118,14 @@ public final class TicketBook {
         /** Takes all its writes that may be missing. */
         public void fail(List<FailedRow> writes, long untilNanos) {
             TicketBook.this.fail(this, new FailedRows(writes), untilNanos);
+        }
+
+        /** Lets that request's sender {@linkplain #settle settle} it, which it may have done already. */
+        public Entry of(Writes request) {
+            if (request.senderRun() != 0) {
+                assign(this, new Attempt(request.senderRun(), request.number()));
+            }
+            return this;
         }
 
         public String sender() {
@@ -140,6 +161,26 @@ public final class TicketBook {
     /** Takes the name that the writes' sender has given itself. */
     public synchronized Entry open(String space, long triedNanos, String sender) {
         return open(pageOf(space), triedNanos, sender);
+    }
+
+    /** Closes the tickets of the earlier requests that this one says are settled. That spares the sieve each of their rows. */
+    public synchronized void settle(String space, Writes word) {
+        Page page = pageOf(space);
+        word.settled().forEach(number -> page.settled.add(new Attempt(word.senderRun(), number)));
+        while (page.settled.size() > MOST_SETTLED) {
+            page.settled.removeFirst();
+        }
+        Stream.concat(page.open.stream(), page.failed.stream())
+                .filter(ticket -> ticket.attempt != null && page.settled.contains(ticket.attempt))
+                .toList()
+                .forEach(this::close);
+    }
+
+    private synchronized void assign(Entry ticket, Attempt attempt) {
+        ticket.attempt = attempt;
+        if (ticket.page.settled.contains(attempt)) {
+            close(ticket);
+        }
     }
 
     /** The space's own limits have just refused writes. */

@@ -128,6 +128,9 @@ final class Entrance implements Piece.Listener {
         long triedNanos = sentNanos - request.heldNanos() + Math.min(0, arrival.earliestNanos() - sentNanos);
         if (arrival.isAwaited()) {
             held.onRequest(account.name(), request, sentNanos, now);
+            if (!request.settled().isEmpty()) {
+                book.settle(account.name(), request);
+            }
         }
 
         if (count == 0) {
@@ -187,7 +190,7 @@ final class Entrance implements Piece.Listener {
             } else {
                 var piece = new Piece(request, rows, this);
                 piece.ticket =
-                        request.isLive() ? book.open(request.account.name(), triedNanos, writes.senderName()) : null;
+                        request.isLive() ? book.open(request.account.name(), triedNanos, writes.senderName()).of(writes) : null;
                 pieces.add(piece);
             }
         }

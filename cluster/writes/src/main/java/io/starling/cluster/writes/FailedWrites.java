@@ -135,7 +135,9 @@ final class FailedWrites implements Tickets {
             Writes request,
             long lapseNanos,
             Function<SortedRows, List<FailedRow>> pick) {
-        if (voice.book.hasRoom(space, request.bytes())) {
+        if (ticket.of(request).isClosed()) {
+            return;
+        } else if (voice.book.hasRoom(space, request.bytes())) {
             request.admitOnly(request.count(), request.whyNotAll());
             SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));
             ticket.fail(pick.apply(rows), lapseNanos);
@@ -176,7 +178,7 @@ final class FailedWrites implements Tickets {
 
     /** In an overload the book is full, and to spell out rows for it would only take the time that the other writes need. */
     private void fail(Piece piece, TicketBook.Entry ticket, long ofShards, long nowNanos) {
-        if (ticket.hasFailed()) {
+        if (ticket.hasFailed() || ticket.isClosed()) {
             return;
         } else if (ofShards != Masks.ALL || voice.book.hasRoom(piece.request.account.name(), piece.rows.bytes())) {
             ticket.fail(piece.rows.pick(ofShards), nowNanos + Freshness.LAPSE_NANOS);

@@ -50,6 +50,7 @@ final class WriteCall extends RepliedCall<Writes> {
     private final OwnWait inBuffers;
     private final LiveWriters writers;
     private final Copies copies;
+    private final long run;
     private final OpenWrites open;
     private final StuckSender stuck;
     private volatile boolean released;
@@ -60,6 +61,7 @@ final class WriteCall extends RepliedCall<Writes> {
         this.roles = roles;
         this.writers = writers;
         copies = copies();
+        run = runOf(start.headers());
         writer = new Writer(
                 connection(),
                 isLive(start.headers()),
@@ -80,7 +82,7 @@ final class WriteCall extends RepliedCall<Writes> {
     void drop(Guarded.Incoming<Writes> incoming) {
         if (isAwaited()) {
             incoming.ifValid(
-                    request -> writers.onLost(scope.space, connection().earliestNanos(), request.sentBy(scope.client)));
+                    request -> writers.onLost(scope.space, connection().earliestNanos(), request.sentBy(scope.client).ofRun(run)));
         }
     }
 
@@ -107,6 +109,15 @@ final class WriteCall extends RepliedCall<Writes> {
             throw BadInput.of("%s must be true or false, not %s", WriteHeaders.LIVE.name(), BadInput.quote(live));
         }
         return live.equals("true");
+    }
+
+    private static long runOf(Metadata headers) {
+        String text = Objects.requireNonNullElse(headers.get(WriteHeaders.RUN), "0");
+        try {
+            return Long.parseUnsignedLong(text, 16);
+        } catch (NumberFormatException e) {
+            throw BadInput.of("%s must be up to 16 hexadecimal digits, not %s", WriteHeaders.RUN.name(), BadInput.quote(text));
+        }
     }
 
     private static long patienceNanos(Metadata headers) {
@@ -140,7 +151,7 @@ final class WriteCall extends RepliedCall<Writes> {
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
             writes.write(
-                    request.sentBy(scope.client).withCopies(copies).byOperator(roles.contains(Role.OPERATOR)),
+                    request.sentBy(scope.client).ofRun(run).withCopies(copies).byOperator(roles.contains(Role.OPERATOR)),
                     arrival(),
                     reply);
         }
