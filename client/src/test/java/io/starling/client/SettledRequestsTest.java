@@ -1,4 +1,5 @@
 package io.starling.client;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
@@ -24,7 +25,8 @@ class SettledRequestsTest extends TwoGateways {
             if (request.getWaitingMs() == 0 && request.getGivenUpMs() == 0) {
                 attempts.add(request.getNumber());
                 for (int i = 0; i < request.getWritesCount(); i++) {
-                    reply.addOutcomes(i < applying ? Outcome.APPLIED : Outcome.REFUSED).addSnapshots(i < applying ? 42 : 0);
+                    reply.addOutcomes(i < applying ? Outcome.APPLIED : Outcome.REFUSED)
+                            .addSnapshots(i < applying ? 42 : 0);
                 }
             }
             replies.onNext(reply.build());
@@ -56,7 +58,16 @@ class SettledRequestsTest extends TwoGateways {
 
     @Test
     void noneIsIfAWriteWasGivenUp() {
-        write(connect(options(first).pinned(true).retryFor(Duration.ofSeconds(1))), "car", "bus", "van", "cab", "tram", "bike", "boat", "cart");
+        write(
+                connect(options(first).pinned(true).retryFor(Duration.ofSeconds(1))),
+                "car",
+                "bus",
+                "van",
+                "cab",
+                "tram",
+                "bike",
+                "boat",
+                "cart");
         applying = 1;
         time.advance(5_000);
 

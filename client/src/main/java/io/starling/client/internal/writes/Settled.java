@@ -22,7 +22,8 @@ final class Settled {
     private final Map<String, Map<Long, Long>> untold = new HashMap<>();
 
     void add(Attempts.Attempt attempt, long now) {
-        untold.computeIfAbsent(attempt.gateway(), unused -> new LinkedHashMap<>()).put(attempt.number(), now);
+        untold.computeIfAbsent(attempt.gateway(), unused -> new LinkedHashMap<>())
+                .put(attempt.number(), now);
     }
 
     /** Those that have something to hear. */

@@ -26,13 +26,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -344,7 +344,8 @@ final class WriteLinks {
         // Rather than wait for the directory to miss them, writes go to a gateway that drains or stands by.
         boolean isStuck = !wanted.isEmpty() && isHolding() && links.stream().allMatch(WriteLink::isQuiet);
         Set<String> untold = settled.gateways(now);
-        for (String gateway : Stream.concat((isStuck ? directory.listeners() : wanted).stream(), untold.stream()).toList()) {
+        for (String gateway : Stream.concat((isStuck ? directory.listeners() : wanted).stream(), untold.stream())
+                .toList()) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
                 open(gateway, now);
             }

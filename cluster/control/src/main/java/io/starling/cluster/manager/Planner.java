@@ -84,7 +84,7 @@ final class Planner {
         replicas = new Replicas(configuration, roll, soundness, nowNanos);
         voters = new Voters(configuration, self, roll::keepsCrashing);
         regions = new Regions(configuration, roll, nowNanos);
-        gateways = new Gateways(configuration, roll, nowNanos);
+        gateways = new Gateways(configuration, roll, membership.laggards(), nowNanos);
         outage = new Outage(configuration, roll);
         drains = new Drains(configuration, roll, this);
         stops = new Stops(configuration, this);

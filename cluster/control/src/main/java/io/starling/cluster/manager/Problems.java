@@ -150,6 +150,8 @@ final class Problems {
             found.add("Node " + name + " does not answer the leader.");
         } else if (member.getHealth() == NodeRecord.Health.SLOW) {
             found.add("Node " + name + " has been short of CPU or badly connected, so it gets no work for now.");
+        } else if (membership.laggards().rests(member) && news.getLaggingList().contains(name)) {
+            found.add("Gateway " + name + " keeps lagging behind the others, so clients are led past it for now.");
         }
     }
 

@@ -21,6 +21,11 @@ final class Gateway {
 
     final Progress storing;
     final Mercy mercy;
+    final Drag drag;
+
+    /** As of the last cut, how old its word made the oldest write that it had not answered. */
+    long openNanos;
+
     /** As of the last cut, if this process has had one. */
     @Nullable
     WriterRecord log;
@@ -47,6 +52,7 @@ final class Gateway {
         storing = new Progress(settled, nowNanos);
         grewNanos = nowNanos - WRITING_NANOS;
         mercy = new Mercy(hearing, storing, nowNanos);
+        drag = new Drag(nowNanos);
         this.incarnation = incarnation;
     }
 

@@ -12,6 +12,7 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,16 @@ final class GatewayLogs {
         return gateways.keySet().stream().filter(this::keepsTrailing).sorted().toList();
     }
 
+    /** Those whose {@link Drag} stands out, the worst first. */
+    List<String> lagging() {
+        long usualNanos = Drag.usualNanos(gateways.values());
+        return gateways.entrySet().stream()
+                .filter(each -> each.getValue().drag.standsOut(usualNanos))
+                .sorted(Comparator.comparingLong(each -> -each.getValue().drag.nanos()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     boolean hasHeardFrom(String node) {
         Gateway gateway = gateways.get(node);
         return gateway != null && gateway.beat() != null;
@@ -189,6 +200,7 @@ final class GatewayLogs {
             long roundNanos,
             long nowNanos) {
         compare(snapshot, roundNanos, nowNanos);
+        weigh(speakers, snapshot, nowNanos);
         boolean staleAnyway = speakers.leaveNothingFresh(clear);
         long settled = state.snapshot();
         for (NodeRecord member : state.configuration().gateways()) {
@@ -266,6 +278,23 @@ final class GatewayLogs {
                 }
             });
         }
+    }
+
+    /** All hear the cuts, but the time that writes take can be compared only among those that have some. */
+    private void weigh(Speakers speakers, long snapshot, long nowNanos) {
+        List<Gateway> writing = new ArrayList<>();
+        for (NodeRecord member : state.configuration().gateways()) {
+            Gateway gateway = gateways.get(Configuration.name(member));
+            if (gateway != null) {
+                gateway.openNanos = speakers.openNanos(member, snapshot, nowNanos);
+                if (gateway.openNanos > 0) {
+                    writing.add(gateway);
+                }
+            }
+        }
+        Drag.compare(List.copyOf(gateways.values()), gateway -> gateway.hearing.behindNanos());
+        Drag.compare(writing, gateway -> gateway.openNanos);
+        gateways.values().forEach(gateway -> gateway.drag.count(gateway.hearing.moves(nowNanos), nowNanos));
     }
 
     private boolean isNearLostLeader(String node) {

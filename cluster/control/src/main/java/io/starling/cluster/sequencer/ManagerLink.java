@@ -125,6 +125,7 @@ final class ManagerLink {
                 .addAllRefusing(speakers.late())
                 .addAllLateSenders(speakers.lateSenders())
                 .addAllTrailing(logs.trailing())
+                .addAllLagging(logs.lagging())
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())
                 .setUsualDelayNanos(pulses.usualDelayNanos())

@@ -91,6 +91,10 @@ final class Progress {
         return MICROSECONDS.toNanos(judgedSnapshot - snapshot);
     }
 
+    boolean moves(long nowNanos) {
+        return nowNanos - movedNanos < PATIENCE_NANOS;
+    }
+
     boolean hasCaughtUp() {
         return behindNanos() < PATIENCE_NANOS / 2;
     }
@@ -102,7 +106,7 @@ final class Progress {
 
     private void judge(long usualNanos, long roundNanos, long nowNanos) {
         overdueNanos = lateNanos - PATIENCE_NANOS - 2 * roundNanos;
-        sharedNanos = Math.max(usualNanos, hasMoved && nowNanos - movedNanos < PATIENCE_NANOS ? sharedNanos : 0);
+        sharedNanos = Math.max(usualNanos, hasMoved && moves(nowNanos) ? sharedNanos : 0);
         if (lateNanos <= 3 * sharedNanos) {
             excuse(nowNanos);
         }

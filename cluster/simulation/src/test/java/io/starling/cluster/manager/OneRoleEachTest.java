@@ -55,6 +55,20 @@ class OneRoleEachTest {
     }
 
     @Test
+    void noRoleSpreadsWhileAllAreShortOfTime() {
+        start();
+        ClusterStatus before = cluster.await(OneRoleEachTest::hasOneRoleEach);
+
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.FIRST_HOST ? 1.7f : 0.85f));
+        cluster.world.runFor(millis(40_000));
+
+        ClusterStatus after = cluster.await(s -> true);
+        assertThat(gateways(after)).isEqualTo(gateways(before));
+        assertThat(ledgerNodes(after)).hasSameElementsAs(ledgerNodes(before));
+        assertThat(owners(after)).hasSameElementsAs(owners(before));
+    }
+
+    @Test
     void rolesOverlapUntilTheClusterIsUpgraded() {
         cluster.level = () -> new Level("", Level.SIX, Level.SIX, level -> {});
         cluster.publicNodes = NODES;

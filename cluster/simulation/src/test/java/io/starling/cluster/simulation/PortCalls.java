@@ -54,7 +54,8 @@ final class PortCalls {
             case "Write" ->
                 message -> ports.writes()
                         .write(
-                                new Writes(message, message.length).ofRun(Long.parseUnsignedLong(headers.get(WriteHeaders.RUN), 16)),
+                                new Writes(message, message.length)
+                                        .ofRun(Long.parseUnsignedLong(headers.get(WriteHeaders.RUN), 16)),
                                 arrival(ports.writes(), headers, caller),
                                 caller::reply);
             case "Watch" -> watch(ports.queries(), caller, refuse);

@@ -240,6 +240,14 @@ public final class Speakers {
         return speaker != null && speaker.word.getOpenAgeNanos() >= Silences.SEAL_NANOS / 2;
     }
 
+    /** How old the gateway's oldest write without an answer may be at this time, or 0 if its last word told of none. */
+    public long openNanos(NodeRecord gateway, long time, long nowNanos) {
+        Speaker speaker = speakers.get(Speaking.of(gateway));
+        return speaker == null || speaker.word.getOpenAgeNanos() == 0 || speaker.word.getWrittenSpaces() == 0
+                ? 0
+                : speaker.ageNanos(time, nowNanos) + speaker.word.getOpenAgeNanos();
+    }
+
     /** The nodes that made the last cut stale. */
     public List<String> late() {
         return Stream.concat(

@@ -4,11 +4,10 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Writes;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.stream.Stream;
 import io.starling.cluster.wire.Edition;
 import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -189,8 +189,10 @@ final class Entrance implements Piece.Listener {
                 packers.recycle(rows);
             } else {
                 var piece = new Piece(request, rows, this);
-                piece.ticket =
-                        request.isLive() ? book.open(request.account.name(), triedNanos, writes.senderName()).of(writes) : null;
+                piece.ticket = request.isLive()
+                        ? book.open(request.account.name(), triedNanos, writes.senderName())
+                                .of(writes)
+                        : null;
                 pieces.add(piece);
             }
         }

@@ -81,8 +81,10 @@ final class WriteCall extends RepliedCall<Writes> {
     @Override
     void drop(Guarded.Incoming<Writes> incoming) {
         if (isAwaited()) {
-            incoming.ifValid(
-                    request -> writers.onLost(scope.space, connection().earliestNanos(), request.sentBy(scope.client).ofRun(run)));
+            incoming.ifValid(request -> writers.onLost(
+                    scope.space,
+                    connection().earliestNanos(),
+                    request.sentBy(scope.client).ofRun(run)));
         }
     }
 
@@ -116,7 +118,8 @@ final class WriteCall extends RepliedCall<Writes> {
         try {
             return Long.parseUnsignedLong(text, 16);
         } catch (NumberFormatException e) {
-            throw BadInput.of("%s must be up to 16 hexadecimal digits, not %s", WriteHeaders.RUN.name(), BadInput.quote(text));
+            throw BadInput.of(
+                    "%s must be up to 16 hexadecimal digits, not %s", WriteHeaders.RUN.name(), BadInput.quote(text));
         }
     }
 
@@ -151,7 +154,10 @@ final class WriteCall extends RepliedCall<Writes> {
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
             writes.write(
-                    request.sentBy(scope.client).ofRun(run).withCopies(copies).byOperator(roles.contains(Role.OPERATOR)),
+                    request.sentBy(scope.client)
+                            .ofRun(run)
+                            .withCopies(copies)
+                            .byOperator(roles.contains(Role.OPERATOR)),
                     arrival(),
                     reply);
         }

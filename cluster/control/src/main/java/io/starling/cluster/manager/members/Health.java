@@ -3,6 +3,7 @@ package io.starling.cluster.manager.members;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Silences;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
@@ -20,59 +21,51 @@ final class Health {
     static final long SILENT_NANOS = Silences.MEMBER_NANOS;
     static final long LOST_NANOS = SECONDS.toNanos(8);
     static final long LATE_NANOS = MILLISECONDS.toNanos(15);
+    /** Timers show how long a machine's gaps are, and not how much they take. So short ones count once it has done harm. */
+    private static final long SUSPECT_LATE_NANOS = MILLISECONDS.toNanos(4);
+
     /** A node is unusual at this many times the median. */
     private static final int UNUSUAL = 4;
 
     /** How long a node or a link must keep failing. */
     private static final long PATIENCE_NANOS = SECONDS.toNanos(4);
-    /** A node that is relieved of its work no longer looks bad, so each relapse makes its rest this many times as long. */
-    private static final int RELAPSE = 4;
-
-    private static final long LONGEST_REST_NANOS = PATIENCE_NANOS * RELAPSE * RELAPSE * RELAPSE;
 
     final Links links;
+    final Laggards laggards;
 
     private final Configuration configuration;
     private final Roll roll;
     private final String leader;
     private final Map<Peer, Long> lateSinceNanos = new HashMap<>();
-    private final Map<Peer, Rest> rests = new HashMap<>();
+    private final Rests rests = new Rests();
 
     private long allowanceNanos;
     private long usualLateNanos;
     private boolean leaderIsLate;
-
-    /** Counts from when the node last looked bad. */
-    private record Rest(long fromNanos, long lengthNanos) {
-        long nanosPastEnd(long nowNanos) {
-            return nowNanos - fromNanos - lengthNanos;
-        }
-    }
 
     Health(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
         this.leader = leader;
         links = new Links(configuration, leader);
+        laggards = new Laggards(configuration);
+        // A node that leading makes slow has always been judged by an earlier leader: itself.
         configuration.members().stream()
                 .filter(member -> member.getHealth() == NodeRecord.Health.SLOW || member.getRestNanos() > 0)
-                .forEach(member -> rests.put(member.getPeer(), inheritedRest(member, nowNanos)));
-    }
-
-    /** A node that leading makes slow has always been judged by an earlier leader: itself. */
-    private static Rest inheritedRest(NodeRecord member, long nowNanos) {
-        long lengthNanos = Math.max(PATIENCE_NANOS, member.getRestNanos());
-        return new Rest(member.getHealth() == NodeRecord.Health.SLOW ? nowNanos : nowNanos - lengthNanos, lengthNanos);
+                .forEach(member -> rests.inherit(
+                        member.getPeer(),
+                        member.getRestNanos(),
+                        member.getHealth() == NodeRecord.Health.SLOW,
+                        nowNanos));
     }
 
     long restNanos(NodeRecord member) {
-        Rest rest = rests.get(member.getPeer());
-        return rest == null ? 0 : rest.lengthNanos;
+        return rests.lengthNanos(member.getPeer());
     }
 
     /** Comes before each round of verdicts. */
     void survey(CutNews news, long nowNanos) {
-        leaderIsLate = isUnusual(news.getDelayNanos(), news.getUsualDelayNanos());
+        leaderIsLate = isUnusual(news.getDelayNanos(), news.getUsualDelayNanos(), LATE_NANOS);
         allowanceNanos = UNUSUAL * roll.usualRoundTripNanos();
         List<Contact> answering = roll.answering(nowNanos);
         long[] late = answering.stream()
@@ -82,7 +75,8 @@ final class Health {
         usualLateNanos = late.length == 0 ? 0 : late[(late.length - 1) / 2];
         links.survey(answering, PATIENCE_NANOS, nowNanos);
         lateSinceNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
-        rests.values().removeIf(rest -> rest.nanosPastEnd(nowNanos) > LONGEST_REST_NANOS);
+        rests.forgetOld(nowNanos);
+        laggards.survey(news, nowNanos);
     }
 
     boolean isLost(NodeRecord member, long nowNanos) {
@@ -101,21 +95,17 @@ final class Health {
             lateSinceNanos.remove(peer);
             return NodeRecord.Health.SILENT;
         }
-        Rest rest = rests.get(peer);
-        boolean resting = rest != null && rest.nanosPastEnd(nowNanos) < 0;
         if (isLate(member, nowNanos) || links.isCutOff(peer.getNode()) || links.isBad(peer.getNode(), relay)) {
-            long lengthNanos = rest == null ? PATIENCE_NANOS : rest.lengthNanos * (resting ? 1 : RELAPSE);
-            rests.put(peer, new Rest(nowNanos, Math.min(LONGEST_REST_NANOS, lengthNanos)));
-            return NodeRecord.Health.SLOW;
+            rests.impose(peer, nowNanos);
         }
-        return resting ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
+        boolean staysSlow = member.getHealth() == NodeRecord.Health.SLOW
+                && configuration.level() >= Level.SEVEN
+                && hasLateTimers(member, SUSPECT_LATE_NANOS);
+        return staysSlow || rests.holds(peer, nowNanos) ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
     }
 
     private boolean isLate(NodeRecord member, long nowNanos) {
-        long lateNanos = roll.of(member)
-                .map(contact -> contact.beat().getVitals().getLateNanos())
-                .orElse(0L);
-        if (!isUnusual(lateNanos, usualLateNanos)
+        if (!hasLateTimers(member, laggards.rests(member) ? SUSPECT_LATE_NANOS : LATE_NANOS)
                 && !(leaderIsLate && Configuration.name(member).equals(leader))) {
             lateSinceNanos.remove(member.getPeer());
             return false;
@@ -123,7 +113,14 @@ final class Health {
         return nowNanos - lateSinceNanos.computeIfAbsent(member.getPeer(), peer -> nowNanos) > PATIENCE_NANOS;
     }
 
-    private static boolean isUnusual(long lateNanos, long usualNanos) {
-        return lateNanos >= LATE_NANOS + UNUSUAL * usualNanos;
+    private boolean hasLateTimers(NodeRecord member, long leastNanos) {
+        long lateNanos = roll.of(member)
+                .map(contact -> contact.beat().getVitals().getLateNanos())
+                .orElse(0L);
+        return isUnusual(lateNanos, usualLateNanos, leastNanos);
+    }
+
+    private static boolean isUnusual(long lateNanos, long usualNanos, long leastNanos) {
+        return lateNanos >= leastNanos + UNUSUAL * usualNanos;
     }
 }

@@ -61,6 +61,10 @@ public final class Membership {
         health = new Health(configuration, roll, leader, nowNanos);
     }
 
+    public Laggards laggards() {
+        return health.laggards;
+    }
+
     public Links links() {
         return health.links;
     }

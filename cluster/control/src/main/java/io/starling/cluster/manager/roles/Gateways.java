@@ -2,6 +2,7 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.manager.members.Laggards;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.state.Configuration;
@@ -33,12 +34,14 @@ public final class Gateways {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final Laggards laggards;
     private final Headcount headcount;
     private final Map<Peer, Long> usedNanos = new HashMap<>();
     private int needed;
     private int count;
 
-    public Gateways(Configuration configuration, Roll roll, long nowNanos) {
+    public Gateways(Configuration configuration, Roll roll, Laggards laggards, long nowNanos) {
+        this.laggards = laggards;
         this.configuration = configuration;
         this.roll = roll;
         headcount = new Headcount(configuration, LEAST, SHARE, nowNanos);
@@ -85,7 +88,7 @@ public final class Gateways {
     /** Nodes with a port and no regions are there to be gateways, and are used alone once they are on three machines. */
     private List<NodeRecord> wanted(List<NodeRecord> able, Situation situation) {
         List<NodeRecord> fit = able.stream()
-                .filter(node -> Spread.isFit(node) && !node.getCatchingUp())
+                .filter(node -> Spread.isFit(node) && !node.getCatchingUp() && !laggards.rests(node))
                 .toList();
         List<NodeRecord> pinned =
                 fit.stream().filter(node -> node.getHosts() == 0).toList();
@@ -97,37 +100,40 @@ public final class Gateways {
             // leader.
             needed = count > headcount.widen(LEAST, 1, listed(), fit, situation) ? count : LEAST;
         }
-        needed = headcount.review(needed, 1, listed(), fit, this::load, situation);
+        boolean othersHaveTime = new Leisure(configuration, roll).ofOthers(fit, listed());
+        needed = headcount.review(needed, 1, listed(), fit, node -> load(node, othersHaveTime), situation);
         count = headcount.widen(needed, 1, listed(), fit, situation);
         return Spread.pick(
                 fit.isEmpty() ? able : fit,
                 seats(),
                 node -> Spread.Fitness.FIT,
-                situation.kept(Spread.names(listed())),
+                seats() < count ? Spread.names(listed()) : situation.kept(Spread.names(listed())),
                 Spread.LARGEST
                         .thenComparing(NodeRecord::getDuty)
                         .thenComparing(Spread.among(configuration.keepers()).reversed())
                         .thenComparing(situation.votersLast()));
     }
 
-    /** A gateway that is silent or restarts keeps its seat, since a new one is cold and has regions to give away. */
+    /** A gateway that is silent, restarts or rests keeps its seat, since a new one is cold and has regions to give away. */
     private int seats() {
         long away = configuration.gateways().stream()
                 .filter(node -> node.getHealth() == NodeRecord.Health.SILENT
                         || node.getDrain() == NodeRecord.Drain.BRIEF
-                        || node.getCatchingUp())
+                        || node.getCatchingUp()
+                        || (laggards.rests(node) && !laggards.keepsLagging(node)))
                 .count();
-        long serving = listed().stream().filter(Spread::isFit).count();
+        long serving = listed().stream()
+                .filter(node -> Spread.isFit(node) && !laggards.rests(node))
+                .count();
         return (int) Math.max(Math.max(count - away, count / 2), Math.min(count, serving));
     }
 
-    private double load(NodeRecord node) {
+    private double load(NodeRecord node, boolean othersHaveTime) {
         Heartbeat beat = beatOf(node);
-        return Math.max(
-                Headcount.ofFull(Shortages.hasFullLink(beat)),
-                Math.max(
-                        beat.getVitals().getGateway().getBusy() / MOST_BUSY,
-                        beat.getWrites().getPerSecond() / (MOST_WRITES_PER_SECOND * Math.max(1, node.getHosts()))));
+        double ofTime = Math.max(
+                beat.getVitals().getGateway().getBusy() / MOST_BUSY,
+                beat.getWrites().getPerSecond() / (MOST_WRITES_PER_SECOND * Math.max(1, node.getHosts())));
+        return Math.max(Headcount.ofFull(Shortages.hasFullLink(beat)), Headcount.ofTime(ofTime, othersHaveTime));
     }
 
     private boolean mayStandBy(NodeRecord node, boolean enoughOthers, long nowNanos) {

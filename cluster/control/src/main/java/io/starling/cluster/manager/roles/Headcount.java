@@ -123,6 +123,11 @@ final class Headcount {
         return isFull ? 2 : 0;
     }
 
+    /** The load of a node that has used so much of its time, as far as more nodes could relieve it. */
+    static double ofTime(double load, boolean othersHaveTime) {
+        return othersHaveTime ? load : Math.min(1, load);
+    }
+
     /** A role never grows onto a smaller node. */
     private static int most(List<NodeRecord> holders, Collection<NodeRecord> able) {
         NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());

@@ -75,10 +75,16 @@ final class LedgerNodes {
                 ? Replicas.COPIES
                 : 1;
         double rows = Replicas.COPIES * writesPerSecond() / Math.max(1, holders.size());
+        boolean othersHaveTime = new Leisure(configuration, roll).ofOthers(able, holders);
         int needed = Math.min(
                 Shards.COUNT,
                 headcount.review(
-                        configuration.ledgerNodes(), step, holders, able, node -> load(node, rows), situation));
+                        configuration.ledgerNodes(),
+                        step,
+                        holders,
+                        able,
+                        node -> load(node, rows, othersHaveTime),
+                        situation));
         if (needed != configuration.ledgerNodes()) {
             change.setLedgerNodes(needed);
         }
@@ -136,11 +142,14 @@ final class LedgerNodes {
                 .isPresent();
     }
 
-    private double load(NodeRecord node, double rowsPerSecond) {
+    private double load(NodeRecord node, double rowsPerSecond, boolean othersHaveTime) {
         return roll.of(node)
                 .map(contact -> DoubleStream.of(
-                                rowsPerSecond / (MOST_ROWS_PER_SECOND * Math.max(1, node.getHosts())),
-                                contact.beat().getLedger().getBusy() / MOST_BUSY,
+                                Headcount.ofTime(
+                                        Math.max(
+                                                rowsPerSecond / (MOST_ROWS_PER_SECOND * Math.max(1, node.getHosts())),
+                                                contact.beat().getLedger().getBusy() / MOST_BUSY),
+                                        othersHaveTime),
                                 contact.memory().ledgerShare() / MOST_FULL,
                                 Headcount.ofFull(contact.beat().getLedger().getDiskSaturated()
                                         || Shortages.hasFullLink(contact.beat())))

@@ -29,6 +29,9 @@ public final class Overlap {
 
     private static final double ENOUGH_IF_SHORT = 2;
 
+    /** With fewer, the others take regions even if they have no time for them. */
+    private static final double BARELY_ENOUGH = 0.25;
+
     /** Of the free nodes' threads or memory, if they had all regions. */
     private static final double SHORT_FROM = 0.8;
 
@@ -41,6 +44,7 @@ public final class Overlap {
     private final Roll roll;
     private double busy;
     private boolean isShort;
+    private boolean areApart;
     private boolean reviewed;
     private long reviewedNanos;
 
@@ -69,6 +73,7 @@ public final class Overlap {
                     .map(region ->
                             configuration.member(region.getRegion().getOwner().getNode()))
                     .anyMatch(owner -> owner != null && Relays.isCentral(owner, configuration));
+            areApart = !isShort;
         } else if (situation.calm()) {
             busy += Math.min(1, (double) (situation.nowNanos() - reviewedNanos) / MEMORY_NANOS) * (latest - busy);
         }
@@ -79,7 +84,12 @@ public final class Overlap {
         double enough = isShort || configuration.level() < Level.SEVEN ? ENOUGH_IF_SHORT : USUALLY_ENOUGH;
         int centralThreads = central.stream().mapToInt(NodeRecord::getHosts).sum();
         double left = 1 - freeThreads / Math.max(1, enough * centralThreads);
-        return left < LEAST_CAPACITY ? 0 : left;
+        boolean couldStayApart = areApart
+                && configuration.level() >= Level.SEVEN
+                && full <= SHORT_FROM
+                && freeThreads >= BARELY_ENOUGH * centralThreads;
+        areApart = left < LEAST_CAPACITY || (couldStayApart && !new Leisure(configuration, roll).ofMost(central));
+        return areApart ? 0 : left;
     }
 
     /** Twins are in different places, so no place can have more than half of the regions. */
