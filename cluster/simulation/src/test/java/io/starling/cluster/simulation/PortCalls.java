@@ -54,8 +54,7 @@ final class PortCalls {
             case "Write" ->
                 message -> ports.writes()
                         .write(
-                                new Writes(message, message.length)
-                                        .ofRun(Long.parseUnsignedLong(headers.get(WriteHeaders.RUN), 16)),
+                                new Writes(message, message.length).ofRun(runOf(headers)),
                                 arrival(ports.writes(), headers, caller),
                                 caller::reply);
             case "Watch" -> watch(ports.queries(), caller, refuse);
@@ -67,6 +66,11 @@ final class PortCalls {
                 message -> ports.admin().status(reply(status -> last.accept(status.toByteString()), refuse));
             default -> throw new UnsupportedOperationException(method + " is not simulated");
         };
+    }
+
+    private static long runOf(Metadata headers) {
+        String run = headers.get(WriteHeaders.RUN);
+        return run == null ? 0 : Long.parseUnsignedLong(run, 16);
     }
 
     private static Arrival arrival(WritePort writes, Metadata headers, Caller caller) {
