@@ -6,6 +6,7 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.Road;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
 import io.starling.roads.Profile;
@@ -24,7 +25,7 @@ class RoadsTest {
     private long snapshot = 1_000_000;
 
     @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void resultsFollowObjectsThatMoveTurnAndPileUp(long seed) {
         Town town = Town.ofCars(seed);
         var roads = new ByRoad(town);
@@ -63,6 +64,9 @@ class RoadsTest {
                                 .addAny("free")
                                 .addAny("rare");
                     default -> {}
+                }
+                if (seed > 8) {
+                    askFurther(query, town.somePlace(random), random);
                 }
                 tags.add(region.watch(
                         query.build(), random.nextInt(4) == 0 ? random.nextDouble(3000) : ANY_REACH, roads));
@@ -150,6 +154,21 @@ class RoadsTest {
         assertThat(region.refusals).isOne();
         assertThat(room.mostUsedBytes).isLessThan(100_000);
         assertThat(room.usedBytes).isLessThan(40_000);
+    }
+
+    private static void askFurther(Query.Builder query, long place, SplittableRandom random) {
+        if (random.nextBoolean()) {
+            query.getFilterBuilder().setMaxAgeSeconds(random.nextInt(10, 200) / 1000.0);
+        }
+        if (random.nextBoolean()) {
+            double lon = Degrees.fromE7(Place.lon(place));
+            double lat = Degrees.fromE7(Place.lat(place));
+            query.getNearestBuilder()
+                    .getWithinBuilder()
+                    .addPolygonsBuilder()
+                    .addRingsBuilder()
+                    .addAllLonLat(List.of(lon, lat - 0.1, lon + 0.1, lat, lon, lat + 0.1, lon, lat - 0.1));
+        }
     }
 
     private void placeOneCarFarOff(CheckedRegion region) {
