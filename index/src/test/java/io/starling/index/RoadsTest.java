@@ -20,7 +20,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RoadsTest {
     private static final double ANY_REACH = Double.POSITIVE_INFINITY;
-    private static final Town LARGE = new Town(1, Profile.CAR, 134_000_000, 525_000_000, 50, 6_000);
+
+    /** Each test has its own, since a map shares its trees. */
+    private final Town large = new Town(1, Profile.CAR, 134_000_000, 525_000_000, 50, 6_000);
 
     private long snapshot = 1_000_000;
 
@@ -83,15 +85,15 @@ class RoadsTest {
     @Test
     void aShortageIsSearchedInSlicesBehindOtherQueries() {
         var region = new CheckedRegion(Box.GLOBE);
-        var roads = new ByRoad(LARGE);
+        var roads = new ByRoad(large);
         placeOneCarFarOff(region);
-        long dear = region.watch(query(LARGE, corner(100), 5, 0, 1800).build(), ANY_REACH, roads);
+        long dear = region.watch(query(large, corner(100), 5, 0, 1800).build(), ANY_REACH, roads);
         while (region.index.largest(1).get(0).bytes() < 20_000) {
             region.settle(snapshot, 100_000, 100_000);
         }
 
         long cheap = region.watch(
-                query(LARGE, corner(LARGE.streets.size() - 100), 1, 0, 1800).build(), ANY_REACH, roads);
+                query(large, corner(large.streets.size() - 100), 1, 0, 1800).build(), ANY_REACH, roads);
         region.settle(snapshot, 100_000, 100_000);
         assertThat(region.subscribers.get(cheap).complete).isTrue();
         assertThat(region.subscribers.get(dear).changes).isZero();
@@ -106,13 +108,13 @@ class RoadsTest {
     @Test
     void aFloodOfDearQueriesDelaysNoCheaperOneAndSomeOfItIsAnswered() {
         var region = new CheckedRegion(Box.GLOBE);
-        var roads = new ByRoad(LARGE);
+        var roads = new ByRoad(large);
         placeOneCarFarOff(region);
         long near = corner(700);
         region.put(Report.still(2, Place.lon(near), Place.lat(near), 1, "free"), false);
-        Query.Builder dear = query(LARGE, corner(100), 5, 0, 1800);
+        Query.Builder dear = query(large, corner(100), 5, 0, 1800);
         dear.getFilterBuilder().addNone("free");
-        Query.Builder middling = query(LARGE, corner(100), 1, 0, 1800);
+        Query.Builder middling = query(large, corner(100), 1, 0, 1800);
         middling.getFilterBuilder().addAll("free");
         List<Long> cheaper = new ArrayList<>();
         for (int round = 0; round < 30; round++) {
@@ -135,11 +137,39 @@ class RoadsTest {
     }
 
     @Test
+    void aRegionTakesTheTreeThatAnotherOfItsNodeHasGrownAndGrowsOnlyACopy() {
+        var roads = new ByRoad(large);
+        Query query = query(large, corner(101), 5, 0, 1800).build();
+        var first = new CheckedRegion(Box.GLOBE);
+        long halfway = corner(large.streets.size() / 2);
+        first.put(Report.still(1, Place.lon(halfway), Place.lat(halfway), 1), false);
+        long grown = first.watch(query, ANY_REACH, roads);
+        first.settle(snapshot);
+        long bytes = first.index.largest(1).get(0).bytes();
+
+        var second = new CheckedRegion(Box.GLOBE);
+        second.put(Report.still(1, Place.lon(halfway), Place.lat(halfway), 1), false);
+        long taken = second.watch(query, ANY_REACH, roads);
+        second.settle(snapshot, 100_000, 100_000);
+        assertThat(second.subscribers.get(taken).count).isOne();
+
+        long far = corner(large.streets.size() - 100);
+        second.put(Report.still(2, Place.lon(far), Place.lat(far), 1), false);
+        second.settle(snapshot += 8_000);
+        assertThat(second.subscribers.get(taken).count).isEqualTo(2);
+        assertThat(large.map.trees.find(new Metric(large.map, query.getNearest().getRoad()), corner(101)).bytes()).isGreaterThan(bytes);
+
+        first.unwatch(grown);
+        second.unwatch(taken);
+        assertThat(large.map.trees.find(new Metric(large.map, query.getNearest().getRoad()), corner(101))).isNull();
+    }
+
+    @Test
     void aRegionWithoutMatchesGrowsNoTree() {
         var region = new CheckedRegion(Box.GLOBE);
         placeOneCarFarOff(region);
-        Query.Builder query = query(LARGE, corner(100), 5, 0, 1800).addExclude("object-1");
-        region.watch(query.build(), ANY_REACH, new ByRoad(LARGE));
+        Query.Builder query = query(large, corner(100), 5, 0, 1800).addExclude("object-1");
+        region.watch(query.build(), ANY_REACH, new ByRoad(large));
         region.settle(snapshot);
         assertThat(region.index.largest(1).get(0).bytes()).isLessThan(2_000);
     }
@@ -149,7 +179,7 @@ class RoadsTest {
         var room = new SmallRoom(100_000);
         var region = new CheckedRegion(Box.GLOBE, room);
         placeOneCarFarOff(region);
-        region.watch(query(LARGE, corner(100), 5, 0, 1800).build(), ANY_REACH, new ByRoad(LARGE));
+        region.watch(query(large, corner(100), 5, 0, 1800).build(), ANY_REACH, new ByRoad(large));
         region.settle(snapshot);
         assertThat(region.refusals).isOne();
         assertThat(room.mostUsedBytes).isLessThan(100_000);
@@ -172,12 +202,12 @@ class RoadsTest {
     }
 
     private void placeOneCarFarOff(CheckedRegion region) {
-        long place = corner(LARGE.streets.size() - 100);
+        long place = corner(large.streets.size() - 100);
         region.put(Report.still(1, Place.lon(place), Place.lat(place), 1), false);
     }
 
-    private static long corner(int street) {
-        return LARGE.streets.get(street).places()[0];
+    private long corner(int street) {
+        return large.streets.get(street).places()[0];
     }
 
     private Report report(int key, long place, List<String> tags, SplittableRandom random) {

@@ -25,6 +25,7 @@ final class SharedState {
             "AreaQuery",
             "QueryRows",
             "Tickets",
+            "SharedTrees",
             "Charts",
             "RecentSnaps",
             "Pile");

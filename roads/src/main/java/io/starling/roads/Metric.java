@@ -20,7 +20,7 @@ public final class Metric {
     /** The highest cost that counts. */
     public final int most;
 
-    private final boolean timed;
+    final boolean timed;
     private final double metersPerCost;
     private final double legMetersPerCost;
 

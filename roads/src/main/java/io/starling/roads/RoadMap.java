@@ -12,6 +12,8 @@ import java.util.HexFormat;
 public final class RoadMap {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+    public final SharedTrees trees = new SharedTrees();
+
     final Layout layout;
 
     private final byte[] file;

@@ -1,5 +1,6 @@
 package io.starling.roads;
 
+import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -49,6 +50,43 @@ public final class Tree extends Chart {
         map = metric.map;
         rings = new long[LEAST_WORDS];
         replant(metric, snapper, lonE7, latE7);
+    }
+
+    private Tree(Tree other) {
+        super(other.metric);
+        map = other.map;
+        lonE7 = other.lonE7;
+        latE7 = other.latE7;
+        metersPerLonE7 = other.metersPerLonE7;
+        stops = other.stops.clone();
+        stopCount = other.stopCount;
+        rings = other.rings.clone();
+        ringCount = other.ringCount;
+        labels = other.labels.clone();
+        labelMask = other.labelMask;
+        known = other.known;
+        arcs = other.arcs;
+        waiting = other.waiting.clone();
+        waitingCount = other.waitingCount;
+        fringe = other.fringe.clone();
+        fringeCount = other.fringeCount;
+        bound = other.bound;
+        radiusMeters = other.radiusMeters;
+        speed = other.speed;
+    }
+
+    /** It takes a fraction of the time that growing it again would. */
+    public Tree copy() {
+        return new Tree(this);
+    }
+
+    /** Whether it has grown further than another of the same rider. */
+    public boolean isBeyond(Tree other) {
+        return ringCount > other.ringCount || (ringCount == other.ringCount && arcs > other.arcs);
+    }
+
+    long rider() {
+        return Place.of(lonE7, latE7);
     }
 
     /** Starts again for another rider, in the same memory unless that was far too much for the last. */

@@ -14,6 +14,9 @@ final class RoadRuler {
     /** A tree with so many is large: for the room, and for the order of the searches. */
     static final int USUAL_ARCS = 256;
 
+    /** A smaller tree is not worth the memory that its query would otherwise use again. */
+    private static final int LEAST_SHARED_ARCS = 4 * USUAL_ARCS;
+
     private static final int CHART_BYTES = 100;
 
     final Metric metric;
@@ -34,6 +37,9 @@ final class RoadRuler {
     /** Whether the tree is that of the centre. */
     private boolean planted;
 
+    /** Whether other regions may be reading the tree. */
+    private boolean shared;
+
     private long[] lastChart = Charts.NONE;
     private long centre;
     private long chargedBytes;
@@ -47,6 +53,9 @@ final class RoadRuler {
     }
 
     void aim(long place) {
+        if (shared && place != centre) {
+            forget();
+        }
         planted &= place == centre;
         centre = place;
     }
@@ -61,12 +70,34 @@ final class RoadRuler {
     Tree plant(RoadTools tools) {
         charts.set(number, Charts.NONE);
         Tree own = tree();
-        if (own == null) {
-            own = tools.plant(tree, metric, Place.lon(centre), Place.lat(centre));
-            tree = own;
-            planted = true;
+        Tree other = metric.map.trees.find(metric, centre);
+        if (other != null && (own == null || other.isBeyond(own))) {
+            own = hold(other);
+            shared = true;
+        } else if (own == null) {
+            own = hold(tools.plant(tree, metric, Place.lon(centre), Place.lat(centre)));
         }
+        planted = true;
         return own;
+    }
+
+    /** Takes what {@link #plant} gave, and returns the tree that may grow. */
+    Tree unshare(Tree own) {
+        return shared ? hold(own.copy()) : own;
+    }
+
+    private Tree hold(Tree next) {
+        drop();
+        tree = next;
+        return next;
+    }
+
+    private void drop() {
+        if (shared && tree != null) {
+            metric.map.trees.withdraw(tree);
+        }
+        shared = false;
+        tree = null;
     }
 
     /** Ends a search that has used so many rings, or none if it must be run again. */
@@ -74,12 +105,15 @@ final class RoadRuler {
         Tree own = tree();
         charts.set(number, Charts.NONE);
         if (own == null) {
-            tree = null;
+            drop();
+        } else if (own.arcs() >= LEAST_SHARED_ARCS) {
+            shared = true;
+            metric.map.trees.offer(own);
         } else if (!isLarge()) {
             lastChart = rings == 0 ? Charts.NONE : own.keep(rings, lastChart);
             charts.set(number, lastChart);
             tools.giveBack(own);
-            tree = null;
+            drop();
         }
         charge();
     }
@@ -109,7 +143,7 @@ final class RoadRuler {
     }
 
     void forget() {
-        tree = null;
+        drop();
         lastChart = Charts.NONE;
         charts.set(number, Charts.NONE);
         charge();

@@ -96,6 +96,7 @@ final class RoadSearch {
                 if (yields || ruler.lacksRoom()) {
                     return UNFINISHED;
                 }
+                tree = ruler.unshare(tree);
                 int arcs = tree.grow(ARCS_PER_STEP);
                 steps += arcs;
                 settlement.budget.spend((long) ARC_NANOS * arcs);

@@ -21,6 +21,10 @@ final class Reach {
     private static final double LEAST_WIDENED_METERS = 1_000;
     private static final int BLIND_WIDENINGS = 3;
 
+    // By road, each part grows a tree as far as it reaches, at a cost that goes with the area.
+    private static final double LEAST_STEP_BY_ROAD = 1.25;
+    private static final double MARGIN_BY_ROAD = 0.5;
+
     /** To search this many costs less than a try in vain. */
     private static final int FEW_BOXES = 2;
 
@@ -63,13 +67,13 @@ final class Reach {
     /**
      * The reach for a new part in this box. The query's own region is searched whole, which costs no more than k members
      * and never needs widening. So are all after too few members were found, so that the try tells how far to look next.
-     * Neither holds by road, where a search costs as much as it reaches.
+     * None of that holds by road, where a search costs as much as it reaches.
      */
     static double ofPart(Plan plan, Box box) {
-        boolean whole = plan.parts == 1
-                || plan.idealMeters >= plan.search.limitMeters
-                || (!plan.search.byRoad && (plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
-        return whole ? Double.POSITIVE_INFINITY : plan.idealMeters;
+        double meters = plan.search.byRoad && plan.parts == 1 ? plan.clearMeters : plan.idealMeters;
+        boolean whole = meters >= plan.search.limitMeters
+                || (!plan.search.byRoad && (plan.parts == 1 || plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
+        return whole ? Double.POSITIVE_INFINITY : meters;
     }
 
     /** Whether a part of a plan with several is still of use as it is, now that the plan is placed again. */
@@ -95,7 +99,7 @@ final class Reach {
 
     /** Corrects the reach of a plan that has no members, by what a scout knows. */
     static void consult(Plan plan, Scout scout, Box home) {
-        if (plan.merge == null ? !plan.exploring : plan.merge.size() > 0) {
+        if (plan.search.byRoad || (plan.merge == null ? !plan.exploring : plan.merge.size() > 0)) {
             return;
         }
         boolean triesHome = plan.blindTries == 0 && scout.expectsMatchesIn(home, plan);
@@ -177,6 +181,7 @@ final class Reach {
         boolean uncertain = Math.min(lastMeters, search.limitMeters) > clearMeters || lastMeters >= horizonMeters;
         // A distance that has outgrown a reach of its own may well go on growing.
         double margin = (uncertain && plan.urgent && !plan.once ? 2 : 1) / Math.sqrt(search.k);
+        margin *= search.byRoad ? MARGIN_BY_ROAD : 1;
         plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + margin) + SLACK_METERS);
         plan.blindTries = 0;
         if (uncertain) {
@@ -265,6 +270,12 @@ final class Reach {
     /** The next reach after a result that was too short. The members that it had tell how sparse the matches are. */
     private double widened(Plan plan, double clearMeters, int count) {
         Search search = plan.search;
+        if (search.byRoad) {
+            // The trees go on from where they are, so small steps cost only rounds.
+            plan.exploring = true;
+            double factor = Math.sqrt((search.k + 1) / (count + 0.5));
+            return Math.min(search.limitMeters, Math.max(UNKNOWN_METERS, clearMeters * Math.max(LEAST_STEP_BY_ROAD, factor)));
+        }
         double factor = Math.max(1.5, Math.min(4, Math.sqrt(mostMembers(search.k) / (2 * count + 0.5))));
         double wider = clearMeters * factor * (1 << plan.blindTries);
         wider = Math.max(wider, count == 0 ? LEAST_WIDENED_METERS : SLACK_METERS);
@@ -278,13 +289,18 @@ final class Reach {
     /** From the finest of the first few sizes of cell that has a guess, or 0. */
     private double recall(Plan plan, int sizes) {
         for (int i = 0; i < sizes; i++) {
-            long hash = hash(plan, CELL_SHIFTS[i]);
-            long guess = guesses().getOpaque((int) hash & (GUESSES - 1));
-            if (guess >>> 32 == hash >>> 32) {
-                return scale(plan) * Float.intBitsToFloat((int) guess);
+            double meters = guessAt(plan, CELL_SHIFTS[i]);
+            if (meters > 0) {
+                return meters;
             }
         }
         return 0;
+    }
+
+    private double guessAt(Plan plan, int shift) {
+        long hash = hash(plan, shift);
+        long guess = guesses().getOpaque((int) hash & (GUESSES - 1));
+        return guess >>> 32 == hash >>> 32 ? scale(plan) * Float.intBitsToFloat((int) guess) : 0;
     }
 
     private AtomicLongArray guesses() {
@@ -299,10 +315,15 @@ final class Reach {
             return;
         }
         plan.exploring = false;
+        double before = plan.search.byRoad ? Math.max(UNKNOWN_METERS, recall(plan, CELL_SHIFTS.length)) : 0;
         for (int shift : CELL_SHIFTS) {
             long hash = hash(plan, shift);
-            long guess =
-                    hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) (plan.idealMeters / scale(plan))));
+            double meters = plan.idealMeters;
+            if (plan.search.byRoad) {
+                // One rider behind a dear way says little of the next, for whom too far costs much more than too near.
+                meters = Math.min(meters, LEAST_STEP_BY_ROAD * (guessAt(plan, shift) > 0 ? guessAt(plan, shift) : before));
+            }
+            long guess = hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) (meters / scale(plan))));
             guesses().setOpaque((int) hash & (GUESSES - 1), guess);
         }
     }
