@@ -157,11 +157,16 @@ class RoadsTest {
         second.put(Report.still(2, Place.lon(far), Place.lat(far), 1), false);
         second.settle(snapshot += 8_000);
         assertThat(second.subscribers.get(taken).count).isEqualTo(2);
-        assertThat(large.map.trees.find(new Metric(large.map, query.getNearest().getRoad()), corner(101)).bytes()).isGreaterThan(bytes);
+        assertThat(large.map
+                        .trees
+                        .find(new Metric(large.map, query.getNearest().getRoad()), corner(101))
+                        .bytes())
+                .isGreaterThan(bytes);
 
         first.unwatch(grown);
         second.unwatch(taken);
-        assertThat(large.map.trees.find(new Metric(large.map, query.getNearest().getRoad()), corner(101))).isNull();
+        assertThat(large.map.trees.find(new Metric(large.map, query.getNearest().getRoad()), corner(101)))
+                .isNull();
     }
 
     @Test

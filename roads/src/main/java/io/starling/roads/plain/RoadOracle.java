@@ -53,6 +53,8 @@ public final class RoadOracle {
     private final Long2ObjectOpenHashMap<List<Segment>> bySquare = new Long2ObjectOpenHashMap<>();
 
     private final long[] lengths;
+    private final Map<Long, List<Foot>> stopsByRider = new ConcurrentHashMap<>();
+    private final Map<Long, List<Foot>> feetByObject = new ConcurrentHashMap<>();
     private final Map<Start, Map<Integer, Long>> ways = new ConcurrentHashMap<>();
 
     public RoadOracle(Streets streets) {
@@ -88,10 +90,10 @@ public final class RoadOracle {
      */
     public OptionalLong cost(long object, int speedMicros, int headingE7, long rider, Road.By by) {
         return cost(
-                object,
+                feetByObject.computeIfAbsent(object, this::feetNear),
                 speedMicros,
                 headingE7,
-                stops(rider),
+                stopsByRider.computeIfAbsent(rider, this::stops),
                 by,
                 (first, last) ->
                         ways.computeIfAbsent(new Start(first, by), this::search).get(last));
@@ -122,7 +124,7 @@ public final class RoadOracle {
 
         public OptionalLong cost(long object, int speedMicros, int headingE7) {
             OptionalLong cost = RoadOracle.this.cost(
-                    object,
+                    feetNear(object),
                     speedMicros,
                     headingE7,
                     stops,
@@ -175,9 +177,14 @@ public final class RoadOracle {
         Long cost(int first, int last);
     }
 
-    private OptionalLong cost(long object, int speedMicros, int headingE7, List<Foot> stops, Road.By by, Between way) {
+    /** All that an object may start from. */
+    private List<Foot> feetNear(long object) {
         List<Foot> near = feetOf(object, NEARBY);
-        near = !near.isEmpty() && near.get(0).distance() + FAVOUR <= NEARBY ? near : feetOf(object, LIMIT);
+        return !near.isEmpty() && near.get(0).distance() + FAVOUR <= NEARBY ? near : feetOf(object, LIMIT);
+    }
+
+    private OptionalLong cost(
+            List<Foot> near, int speedMicros, int headingE7, List<Foot> stops, Road.By by, Between way) {
         if (near.isEmpty()) {
             return OptionalLong.empty();
         }

@@ -50,6 +50,7 @@ final class Inputs {
     FieldInputs fields = FieldInputs.NONE;
     private final SplittableRandom random;
     private @Nullable FurtherInputs further;
+    private @Nullable RoadInputs roads;
     private final List<Site> sites = new ArrayList<>();
     private Site crowded;
     private int crowdReach = REACH;
@@ -84,6 +85,13 @@ final class Inputs {
     void askFurther(long seed) {
         var dice = new SplittableRandom(seed);
         further = new FurtherInputs(dice, new Inputs(dice, this));
+    }
+
+    /** It comes before all draws, and takes the first site to their town. */
+    void askByRoad(RoadInputs inputs) {
+        roads = inputs;
+        crowded = new Site(RoadInputs.LON_E7, RoadInputs.LAT_E7, 15_000, 15_000);
+        sites.set(0, crowded);
     }
 
     /** Sends the crowd elsewhere, so that regions split and merge. */
@@ -194,7 +202,8 @@ final class Inputs {
         if (random.nextInt(5) == 0) {
             query.setAheadSeconds(pick(List.of(0.5, 10.0, 120.0)));
         }
-        return fields.addTo(further == null ? query.build() : further.addTo(query.build()));
+        Query drawn = fields.addTo(further == null ? query.build() : further.addTo(query.build()));
+        return roads == null ? drawn : roads.addTo(drawn);
     }
 
     /** The same query a few metres on, as when a rider moves. */

@@ -73,7 +73,7 @@ final class LibraryRider {
             }
             history.requireAtLeast(what, result.snapshot(), snapshot);
             snapshot = result.snapshot();
-            Query asked = versions.get((int) result.version() - 1);
+            Query asked = RoadInputs.on(versions.get((int) result.version() - 1), result.map());
             Center centre = result.center().orElse(Centres.isIn(asked) ? Centres.ABSENT : Center.getDefaultInstance());
             boolean idsOnly = !moves && !asked.hasNearest() && !asked.hasIds();
             if (!result.stale()) {

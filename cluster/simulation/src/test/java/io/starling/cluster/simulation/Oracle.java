@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,12 @@ final class Oracle {
         }
 
         static Shown of(Query query, Answer answer) {
-            return new Shown(query, answer.getSnapshot(), answer.getMembersList(), false, answer.getCenter());
+            return new Shown(
+                    RoadInputs.on(query, answer.getMap()),
+                    answer.getSnapshot(),
+                    answer.getMembersList(),
+                    false,
+                    answer.getCenter());
         }
 
         /** The query at the place of its centre, if that is an object. */
@@ -295,6 +301,7 @@ final class Oracle {
             return Objects.equals(one.spot(), other.spot())
                     && one.tags().equals(other.tags())
                     && one.marks().equals(other.marks())
+                    && (!isByRoad() || cost(one).equals(cost(other)))
                     && (!asked.contains(Include.FIELDS)
                             || one.fields().values().equals(other.fields().values()))
                     && (!asked.contains(Include.SPEED)
@@ -321,7 +328,8 @@ final class Oracle {
                     && includes(state, member)
                     && (query.hasWithin()
                             || query.hasIds()
-                            || Math.abs(centre.metersTo(where(state)) - member.getMeters()) <= SLACK_METERS);
+                            || Math.abs(centre.metersTo(where(state)) - member.getMeters()) <= SLACK_METERS)
+                    && (!isByRoad() || cost(state).equals(OptionalLong.of(cost(member))));
         }
 
         private boolean includes(State state, Member member) {
@@ -340,10 +348,30 @@ final class Oracle {
 
         /** Compares with the member that was looked at last. */
         private boolean ranksBefore(State state, String id, Member last) {
+            if (isByRoad()) {
+                long cost = cost(state).orElse(Long.MAX_VALUE);
+                return cost == cost(last) ? hasLowerId(id, last) : cost < cost(last);
+            }
             if (lastSpot != null && !travels(state) && lastSpot.samePlace(where(state))) {
-                return Arrays.compareUnsigned(id.getBytes(UTF_8), last.getId().getBytes(UTF_8)) < 0;
+                return hasLowerId(id, last);
             }
             return centre.metersTo(where(state)) < last.getMeters() - 2 * SLACK_METERS;
+        }
+
+        private static boolean hasLowerId(String id, Member last) {
+            return Arrays.compareUnsigned(id.getBytes(UTF_8), last.getId().getBytes(UTF_8)) < 0;
+        }
+
+        private boolean isByRoad() {
+            return query.getNearest().hasRoad();
+        }
+
+        private OptionalLong cost(State state) {
+            return RoadInputs.cost(query.getNearest(), centre, where(state), state.report());
+        }
+
+        private static long cost(Member member) {
+            return Math.round(1000 * (member.getRoadSeconds() + member.getRoadMeters()));
         }
 
         private Fit fit(State state, String id) {
@@ -371,6 +399,8 @@ final class Oracle {
             Spot spot = where(state);
             if (query.hasIds()) {
                 return query.getIds().getValuesList().contains(id) ? Fit.IN : Fit.OUT;
+            } else if (isByRoad()) {
+                return cost(state).isPresent() ? Fit.IN : Fit.OUT;
             } else if (query.hasWithin()) {
                 return fitArea(state, query.getWithin());
             } else if (radiusMeters == Double.MAX_VALUE || (!travels(state) && spot.samePlace(centre))) {

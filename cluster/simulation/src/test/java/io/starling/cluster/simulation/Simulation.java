@@ -35,6 +35,9 @@ final class Simulation {
     /** The seeds from this one on have {@link FurtherInputs}, unless they begin at an earlier level. */
     static final long FIRST_SEED_ASKING_FURTHER = 100_000_000;
 
+    /** The seeds from this one on have {@link RoadInputs} as well. */
+    static final long FIRST_SEED_BY_ROAD = 200_000_000;
+
     /** What a run did. Equal summaries mean equal runs. */
     record Summary(
             long fingerprint,
@@ -83,6 +86,7 @@ final class Simulation {
     private final List<SpreadCheck> spreadChecks = new ArrayList<>();
     private final @Nullable LibraryRider libraryRider;
     private final @Nullable FenceUsers fences;
+    private final @Nullable RoadInputs roads;
     private boolean loaded = true;
     private boolean hasOnlyLateWrites;
 
@@ -131,6 +135,10 @@ final class Simulation {
         world.beforeRemoval = deletions::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
+        roads = seed >= FIRST_SEED_BY_ROAD && level >= Level.SEVEN ? new RoadInputs(seed) : null;
+        if (roads != null) {
+            inputs.askByRoad(roads);
+        }
         if (seed >= FIRST_SEED_ASKING_FURTHER && level >= Level.SEVEN) {
             inputs.askFurther(seed);
         }
@@ -215,6 +223,9 @@ final class Simulation {
         if (cluster.releases.installed < Level.ofThisRelease()) {
             upgrade();
         }
+        if (roads != null) {
+            keepPuttingMaps(roads);
+        }
         if (hasOnlyLateWrites) {
             makeWritesLate(millis(6_000));
         } else {
@@ -224,6 +235,12 @@ final class Simulation {
         proveProgress();
         riders.forEach(Rider::close);
         return writers.finish();
+    }
+
+    private void keepPuttingMaps(RoadInputs maps) {
+        every(1_000, () -> cluster.anyGateway().filter(gateway -> loaded).ifPresent(maps::putMap));
+        await(() -> {}, maps::hasMap, () -> "no map was put");
+        world.runFor(millis(1_000)); // Some riders have now asked by road.
     }
 
     private void makeTrouble() {

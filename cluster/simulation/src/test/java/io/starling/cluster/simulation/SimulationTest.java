@@ -22,8 +22,12 @@ class SimulationTest {
         return LongStream.range(0, 8).map(seed -> Simulation.FIRST_SEED_ASKING_FURTHER + seed);
     }
 
+    static LongStream seedsByRoad() {
+        return LongStream.range(0, 6).map(seed -> Simulation.FIRST_SEED_BY_ROAD + seed);
+    }
+
     @ParameterizedTest(name = "seed {0}")
-    @MethodSource({"seeds", "seedsWithFields", "seedsAskingFurther"})
+    @MethodSource({"seeds", "seedsWithFields", "seedsAskingFurther", "seedsByRoad"})
     void keepsEveryPromise(long seed) {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();

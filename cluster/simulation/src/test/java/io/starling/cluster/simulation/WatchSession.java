@@ -40,6 +40,7 @@ final class WatchSession implements QueryPort.Subscriber {
         long snapshot;
         int wholeCount;
         Center centre = Center.getDefaultInstance();
+        String map = "";
         long judgedSnapshot;
         boolean answered;
         boolean assembling;
@@ -68,7 +69,7 @@ final class WatchSession implements QueryPort.Subscriber {
         }
 
         Shown shown() {
-            Query query = watch.getQuery();
+            Query query = RoadInputs.on(watch.getQuery(), map);
             return new Shown(
                     query, snapshot, whole, !watch.getMoves() && !query.hasNearest() && !query.hasIds(), centre);
         }
@@ -193,6 +194,9 @@ final class WatchSession implements QueryPort.Subscriber {
 
     private void onReceipt(Receipt receipt) {
         Held held = unreceipted.poll();
+        if (held != null && held.watch.getQuery().getNearest().hasRoad() && receipt.getNoRoom()) {
+            return; // The node has yet to fetch the map. Any query of that name goes on.
+        }
         if (held == null
                 || !receipt.getError().isEmpty()
                 || !receipt.getName().equals(held.watch.getName())
@@ -224,6 +228,7 @@ final class WatchSession implements QueryPort.Subscriber {
             held.whole = held.members.ranked();
             held.wholeCount = held.members.size();
             held.centre = held.members.heading().getCenter();
+            held.map = held.members.heading().getMap();
             held.judge("");
         }
     }

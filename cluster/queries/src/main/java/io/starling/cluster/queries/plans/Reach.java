@@ -72,7 +72,8 @@ final class Reach {
     static double ofPart(Plan plan, Box box) {
         double meters = plan.search.byRoad && plan.parts == 1 ? plan.clearMeters : plan.idealMeters;
         boolean whole = meters >= plan.search.limitMeters
-                || (!plan.search.byRoad && (plan.parts == 1 || plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
+                || (!plan.search.byRoad
+                        && (plan.parts == 1 || plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
         return whole ? Double.POSITIVE_INFINITY : meters;
     }
 
@@ -274,7 +275,8 @@ final class Reach {
             // The trees go on from where they are, so small steps cost only rounds.
             plan.exploring = true;
             double factor = Math.sqrt((search.k + 1) / (count + 0.5));
-            return Math.min(search.limitMeters, Math.max(UNKNOWN_METERS, clearMeters * Math.max(LEAST_STEP_BY_ROAD, factor)));
+            return Math.min(
+                    search.limitMeters, Math.max(UNKNOWN_METERS, clearMeters * Math.max(LEAST_STEP_BY_ROAD, factor)));
         }
         double factor = Math.max(1.5, Math.min(4, Math.sqrt(mostMembers(search.k) / (2 * count + 0.5))));
         double wider = clearMeters * factor * (1 << plan.blindTries);
@@ -321,7 +323,8 @@ final class Reach {
             double meters = plan.idealMeters;
             if (plan.search.byRoad) {
                 // One rider behind a dear way says little of the next, for whom too far costs much more than too near.
-                meters = Math.min(meters, LEAST_STEP_BY_ROAD * (guessAt(plan, shift) > 0 ? guessAt(plan, shift) : before));
+                meters = Math.min(
+                        meters, LEAST_STEP_BY_ROAD * (guessAt(plan, shift) > 0 ? guessAt(plan, shift) : before));
             }
             long guess = hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) (meters / scale(plan))));
             guesses().setOpaque((int) hash & (GUESSES - 1), guess);
