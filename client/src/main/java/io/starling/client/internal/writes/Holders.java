@@ -124,12 +124,21 @@ public final class Holders {
         for (Batch batch : open) {
             batch.number = 0;
             int number = numberOf(batch);
-            batch.forEach((submission, index) -> {
-                int at = find(submission.idHash(index));
-                used += slots[at] == 0 ? 1 : 0;
-                // A write may wait for this object already, and must not be overtaken.
-                slots[at] = slot(submission.idHash(index), true, number);
-            });
+            for (Batch.Run run : batch.runs) {
+                for (int from = run.from; from < run.to; from += TOGETHER) {
+                    holdAgain(run.submission, from, Math.min(run.to, from + TOGETHER), number);
+                }
+            }
+        }
+    }
+
+    private void holdAgain(Submission submission, int from, int to, int number) {
+        fetch(submission, from, to);
+        for (int index = from; index < to; index++) {
+            int at = find(submission.idHash(index));
+            used += slots[at] == 0 ? 1 : 0;
+            // A write may wait for this object already, and must not be overtaken.
+            slots[at] = slot(submission.idHash(index), true, number);
         }
     }
 

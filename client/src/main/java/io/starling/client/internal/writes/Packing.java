@@ -24,17 +24,31 @@ public final class Packing {
 
     /** Takes the request's other fields, and the highest packing that its gateway has named. */
     public Slices encode(WriteRequest.Builder request, Batch batch, int packing) {
-        Sheet rows = rowsOf(batch);
         if (packing < WriteRows.PACKING) {
+            Sheet rows = rowsOf(batch);
             IntStream.range(0, rows.rows()).forEach(row -> request.addWrites(spelled(rows, row)));
             return Slices.of(request.build().toByteArray());
         }
         Slices encoded = Slices.of(request.build().toByteArray());
-        int length = writer.encode(rows).wholeBytes();
-        byte[] field = arrayFor(encoded, 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length);
-        field[0] = WriteRequest.PACKED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-        encoded.add(field, 0, writer.writeWhole(field, Varints.put(field, 1, length)));
+        Prepacked prepacked = isOneCall(batch) ? batch.runs.get(0).submission.prepacked : null;
+        if (prepacked != null) {
+            prepacked.addTo(encoded);
+            return encoded;
+        }
+        byte[] field = arrayFor(encoded, fieldBytes(writer.encode(rowsOf(batch))));
+        encoded.add(field, 0, writeField(writer, field));
         return encoded;
+    }
+
+    /** The size of the request's field with the rows that the writer has encoded. */
+    static int fieldBytes(RunWriter rows) {
+        return 1 + CodedOutputStream.computeUInt32SizeNoTag(rows.wholeBytes()) + rows.wholeBytes();
+    }
+
+    /** Returns where it ends. */
+    static int writeField(RunWriter rows, byte[] field) {
+        field[0] = WriteRequest.PACKED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+        return rows.writeWhole(field, Varints.put(field, 1, rows.wholeBytes()));
     }
 
     /** The reply with one outcome for each write, unless it is for more than a request can have. */
@@ -69,9 +83,12 @@ public final class Packing {
         return kept;
     }
 
+    private static boolean isOneCall(Batch batch) {
+        return batch.runs.size() == 1 && batch.size() == batch.runs.get(0).submission.size();
+    }
+
     private Sheet rowsOf(Batch batch) {
-        if (batch.runs.size() == 1
-                && batch.size() == batch.runs.get(0).submission.size()) {
+        if (isOneCall(batch)) {
             return batch.runs.get(0).submission.sheet();
         }
         gathered.clear();

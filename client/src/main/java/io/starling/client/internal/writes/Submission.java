@@ -28,6 +28,10 @@ public final class Submission {
     private final long[] idHashes;
     int unsettled;
 
+    /** Only one that is worth a request of its own has any. */
+    @Nullable
+    Prepacked prepacked;
+
     private long @Nullable [] namedNanos;
 
     /** It reads the page until {@link #release}. */
@@ -67,6 +71,9 @@ public final class Submission {
     /** Every write has its outcome, and gRPC has copied whatever was sent. */
     public void release() {
         page.release();
+        if (prepacked != null) {
+            prepacked.release();
+        }
     }
 
     /**
@@ -91,6 +98,6 @@ public final class Submission {
     }
 
     long memoryBytes() {
-        return memoryBytes;
+        return memoryBytes + (prepacked == null ? 0 : prepacked.memoryBytes());
     }
 }

@@ -66,6 +66,7 @@ public final class Writer implements WriteLinks.Listener {
     private final boolean stopsAtFailure;
     private final int maxBytes;
     private final Semaphore memory;
+    private final Prepacked.Pool prepacking = new Prepacked.Pool();
     private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicInteger inboxWrites = new AtomicInteger();
     private final AtomicBoolean intakeDue = new AtomicBoolean();
@@ -135,6 +136,9 @@ public final class Writer implements WriteLinks.Listener {
         if (submission.size() == 0) {
             submission.callback.accept(submission.results);
             return;
+        }
+        if (submission.size() >= WORTH_A_REQUEST && new Batch(0).fits(submission, 0, submission.size())) {
+            submission.prepacked = prepacking.pack(submission);
         }
         String obstacle = reserve(submission);
         if (obstacle == null) {
@@ -214,7 +218,13 @@ public final class Writer implements WriteLinks.Listener {
             Submission submission = inbox.remove();
             left -= submission.size();
             names.onWrites(submission.size());
+            if (submission.prepacked != null) {
+                seal();
+            }
             admit(submission, 0, submission.size(), 0);
+            if (submission.prepacked != null) {
+                seal();
+            }
         }
         if (left <= 0 && !behindInbox && !inbox.isEmpty()) {
             behindInbox = true;
