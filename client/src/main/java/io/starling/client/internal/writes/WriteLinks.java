@@ -67,6 +67,9 @@ final class WriteLinks {
     /** Further links to a balancer, which may lead them past a node that is silent or cut off. */
     private static final int MOST_SPARE_LINKS = 3;
 
+    /** So many that are ready together go to one gateway. A packet costs both ends as much as a thousand writes. */
+    static final int WRITES_PER_BURST = 8192;
+
     private static final int LEAST_WINDOW = 256;
     private static final int MAX_UNANSWERED = 256;
 
@@ -161,6 +164,8 @@ final class WriteLinks {
 
     private long lastNumber;
     private int turn;
+    private @Nullable WriteLink burstLink;
+    private int burstWrites;
     private int offersMade;
     private @Nullable Failure trouble;
 
@@ -296,6 +301,11 @@ final class WriteLinks {
         return holdingSinceNanos != Batch.NEVER || droppedNanos > 0;
     }
 
+    /** The batches that are sent from now on are ready at the same moment. */
+    void beginBurst() {
+        burstLink = null;
+    }
+
     /** Returns false if no gateway can take the batch now. */
     boolean send(Batch batch, long heldNanos) {
         long now = loop.now();
@@ -328,6 +338,13 @@ final class WriteLinks {
             WriteLink link = choice.get((turn + i) % choice.size());
             best = link.unanswered.size() < best.unanswered.size() ? link : best;
         }
+        if (burstWrites < WRITES_PER_BURST && burstLink != null && choice.contains(burstLink)) {
+            best = burstLink;
+        } else {
+            burstLink = best;
+            burstWrites = 0;
+        }
+        burstWrites += batch.size();
         batch.heldMillis = heldNanos < HEARTBEAT_NANOS ? 0 : best.toMillis(heldNanos);
         best.sendBatch(batch, now);
         return true;

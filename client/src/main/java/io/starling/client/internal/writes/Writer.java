@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * removals of one object may share a batch, since their versions order them, but a mark goes alone. Every queue here is bounded by {@link #memory}.
  */
 public final class Writer implements WriteLinks.Listener {
-    /** So many writes need not wait for company. */
+    /** So many writes need not wait for company, unless calls keep coming. */
     private static final int WORTH_A_REQUEST = 512;
 
     /** Busy callers must not keep the loop from its replies, or all gateways would seem silent. */
@@ -144,10 +144,12 @@ public final class Writer implements WriteLinks.Listener {
         if (obstacle == null) {
             inbox.add(submission);
             int before = inboxWrites.getAndAdd(submission.size());
-            if (before < WORTH_A_REQUEST && before + submission.size() >= WORTH_A_REQUEST) {
+            boolean wasIdle = intakeDue.compareAndSet(false, true);
+            int enough = wasIdle ? WORTH_A_REQUEST : WriteLinks.WRITES_PER_BURST;
+            if (before < enough && before + submission.size() >= enough) {
                 loop.execute(this::takeIn);
             }
-            if (intakeDue.compareAndSet(false, true)) {
+            if (wasIdle) {
                 loop.schedule(lingerNanos, this::endLinger);
             }
             return;
@@ -403,6 +405,7 @@ public final class Writer implements WriteLinks.Listener {
     @Override
     public void onRoom() {
         long now = loop.now();
+        links.beginBurst();
         while (!resting.isEmpty() && resting.element().notBeforeNanos <= now) {
             ready.addFirst(resting.remove());
         }
