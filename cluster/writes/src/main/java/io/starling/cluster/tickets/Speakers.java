@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import io.starling.cluster.shards.Masks;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -226,12 +227,18 @@ public final class Speakers {
                         && majorityNanos - speaker.heardNanos < SILENCE_NANOS);
     }
 
-    /** Whether late writes make this cut stale everywhere, in as many spaces as any node has writers in. */
+    /** Whether late writes make this cut stale everywhere in each space that has writers. */
     public boolean leaveNothingFresh(ClearNotice notice) {
-        long stale = notice.getUnlistedMap().values().stream()
-                .filter(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS)
-                .count();
-        return stale > 0 && speakers.values().stream().allMatch(speaker -> speaker.word.getWrittenSpaces() <= stale);
+        long stale = notice.getUnlistedMap().entrySet().stream()
+                .filter(space -> space.getValue().getAgeNanos() >= Freshness.GRACE_NANOS)
+                .mapToLong(space -> bitOf(space.getKey()))
+                .reduce(0, Masks::or);
+        return stale != 0 && speakers.values().stream().allMatch(speaker -> (speaker.word.getWrittenSpaces() & ~stale) == 0);
+    }
+
+    /** In {@code Word.written_spaces}. */
+    static long bitOf(String space) {
+        return 1L << space.hashCode();
     }
 
     /** Whether the gateway says that writes are stuck in it. One that gets no cuts hands its writes to the sieve instead. */

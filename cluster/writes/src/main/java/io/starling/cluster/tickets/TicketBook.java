@@ -203,9 +203,10 @@ public final class TicketBook {
     synchronized void describe(Word.Builder word) {
         long now = word.getSaidNanos();
         dropLapsed(now);
-        word.setOpenAgeNanos(word.getAgeNanos()).setWrittenSpaces(pages.size());
+        word.setOpenAgeNanos(word.getAgeNanos());
         pages.forEach((space, page) -> {
             word.setOpenAgeNanos(Math.max(word.getOpenAgeNanos(), ageNanos(page.open, now)));
+            word.setWrittenSpaces(word.getWrittenSpaces() | Speakers.bitOf(space));
             long ageNanos = Math.max(ageNanos(page.open, now), ageNanos(page.failed, now));
             if ((page.failed.isEmpty() && ageNanos < USUAL_NANOS) || space.equals(Tickets.EVERY_SPACE)) {
                 word.setAgeNanos(Math.max(word.getAgeNanos(), ageNanos));
