@@ -28,9 +28,9 @@ public final class ClientCost {
     private static final int ROUNDS = 8;
     private static final int FRAMES = 400;
     private static final int RESULTS_IN_FRAME = 1_000;
-    private static final int REQUESTS = 500;
-    private static final int WRITES_IN_REQUEST = 2_000;
-    private static final int OPEN_REQUESTS = 10;
+    private static final int REQUESTS = 2_000;
+    private static final int WRITES_IN_REQUEST = 1_000;
+    private static final int OPEN_REQUESTS = 60;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     /** One for each query, as a real program has. */
@@ -91,9 +91,10 @@ public final class ClientCost {
         byte[] id = "vehicle-0123456789-abcdefghi".getBytes(StandardCharsets.UTF_8);
         var buffer = new WriteBuffer();
         var open = new Semaphore(OPEN_REQUESTS);
-        System.out.print("ns for a write:");
+        System.out.print("ns for a write (on the library's threads):");
         for (int round = 0, object = 0; round < ROUNDS; round++) {
-            long before = libraryNanos() + THREADS.getCurrentThreadCpuTime();
+            long libraryBefore = libraryNanos();
+            long before = libraryBefore + THREADS.getCurrentThreadCpuTime();
             for (int request = 0; request < REQUESTS; request++) {
                 buffer.clear();
                 for (int i = 0; i < WRITES_IN_REQUEST; i++, object++) {
@@ -107,10 +108,11 @@ public final class ClientCost {
                 }
                 open.acquire();
                 client.write(buffer, results -> open.release());
-                LockSupport.parkNanos(500_000);
+                LockSupport.parkNanos(350_000);
             }
             long nanos = libraryNanos() + THREADS.getCurrentThreadCpuTime() - before;
-            System.out.print(" " + nanos / (REQUESTS * WRITES_IN_REQUEST));
+            int writes = REQUESTS * WRITES_IN_REQUEST;
+            System.out.printf(" %d (%d)", nanos / writes, (libraryNanos() - libraryBefore) / writes);
         }
         System.out.println();
     }

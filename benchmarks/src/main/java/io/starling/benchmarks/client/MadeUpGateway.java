@@ -1,6 +1,7 @@
 package io.starling.benchmarks.client;
 
 import io.grpc.stub.StreamObserver;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.PackedResults;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Progress;
@@ -78,6 +79,7 @@ final class MadeUpGateway extends StarlingGrpc.StarlingImplBase {
             out.onNext(WriteReply.newBuilder()
                     .setNumber(number)
                     .setAllAppliedAt(number)
+                    .setPacking(WriteRows.PACKING)
                     .build());
         });
     }
