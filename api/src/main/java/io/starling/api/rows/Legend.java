@@ -22,7 +22,9 @@ public final class Legend {
     /** The bytes of a row's codes. */
     final int stride;
 
+    /** Each can be read by {@link Sheet#appendPadded}. */
     final byte[] texts;
+
     final int[] textStarts;
     final int[] textLengths;
 
@@ -48,7 +50,8 @@ public final class Legend {
             textStarts[number] = in.skip(length) - from;
             textLengths[number] = (int) length;
         }
-        texts = Arrays.copyOfRange(in.bytes(), from, in.position());
+        texts = new byte[in.position() - from + Sheet.SHORT_BYTES];
+        System.arraycopy(in.bytes(), from, texts, 0, in.position() - from);
     }
 
     /**

@@ -169,7 +169,9 @@ public final class RunReader {
         if (number < 0 || number >= legend.textStarts.length) {
             throw new Cursor.Broken("its dictionary has no text " + number);
         }
-        append(legend.texts, legend.textStarts[(int) number], legend.textLengths[(int) number], sheet);
+        int length = legend.textLengths[(int) number];
+        checkRoom(length, sheet);
+        sheet.appendPadded(legend.texts, legend.textStarts[(int) number], length);
     }
 
     private void appendFromTail(long length, Sheet sheet) {

@@ -14,6 +14,8 @@ public final class Sheet {
     /** The one number that no cell can hold. */
     public static final long ABSENT = Long.MIN_VALUE;
 
+    static final int SHORT_BYTES = 2 * Long.BYTES;
+
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long[] NO_CELLS = {};
     private static final byte[] NO_TEXTS = new byte[Long.BYTES];
@@ -223,6 +225,17 @@ public final class Sheet {
             texts = Arrays.copyOf(texts, Math.max(needed, needed + texts.length / 2));
         }
         System.arraycopy(bytes, from, texts, textBytes, length);
+        textBytes += length;
+    }
+
+    /** The same from an array with {@link #SHORT_BYTES} to spare. To move two words is far quicker than to copy an array. */
+    void appendPadded(byte[] bytes, int from, int length) {
+        if (length > SHORT_BYTES || texts.length - textBytes < SHORT_BYTES + Long.BYTES) {
+            appendText(bytes, from, length);
+            return;
+        }
+        WORD.set(texts, textBytes, (long) WORD.get(bytes, from));
+        WORD.set(texts, textBytes + Long.BYTES, (long) WORD.get(bytes, from + Long.BYTES));
         textBytes += length;
     }
 

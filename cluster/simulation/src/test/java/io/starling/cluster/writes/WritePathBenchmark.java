@@ -63,7 +63,9 @@ final class WritePathBenchmark {
         /** Random ids of 64 bytes. */
         LONG_IDS,
         /** Three tags on every report, in 5,000 sets. */
-        TAGGED
+        TAGGED,
+        /** Three more, as for a vehicle's equipment. */
+        EQUIPPED
     }
 
     private enum Stage {
@@ -224,10 +226,14 @@ final class WritePathBenchmark {
         if (phone) {
             sheet.set(Columns.FIX_MILLIS, row, snapshot / 1000 - random.nextInt(2000));
         }
-        if (fleet == Fleet.TAGGED || reports < IDS || random.nextInt(100) == 0) {
+        boolean tagged = fleet == Fleet.TAGGED || fleet == Fleet.EQUIPPED;
+        if (tagged || reports < IDS || random.nextInt(100) == 0) {
             var tags =
-                    Tags.newBuilder().addValues(random.nextInt(fleet == Fleet.TAGGED ? 200 : 2) == 0 ? "busy" : "free");
-            if (fleet == Fleet.TAGGED) {
+                    Tags.newBuilder().addValues(random.nextInt(tagged ? 200 : 2) == 0 ? "busy" : "free");
+            if (fleet == Fleet.EQUIPPED) {
+                tags.addAllValues(List.of("not-van", object % 3 == 0 ? "electric" : "not-electric", "night"));
+            }
+            if (tagged) {
                 tags.addValues("fleet:" + object % 5000).addValues("kind:" + object % 4);
             }
             byte[] list = tags.build().toByteArray();
