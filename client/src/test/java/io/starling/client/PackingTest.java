@@ -1,16 +1,16 @@
 package io.starling.client;
 
-import io.starling.api.Bytes;
-import io.starling.api.Cursor;
-import io.starling.api.rows.Sheet;
-import io.starling.api.rows.RunReader;
-import io.starling.api.rows.Legend;
-import io.starling.api.rows.Columns;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.DUPLICATE;
 import static io.starling.api.v1.Outcome.REFUSED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.Bytes;
+import io.starling.api.Cursor;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
@@ -62,7 +62,10 @@ class PackingTest extends TwoGateways {
             requests.add(WriteRows.text(rows, Columns.ID, 0).toStringUtf8() + " " + rows.rows());
             var reply = WriteReply.newBuilder().setNumber(request.getNumber());
             if (requests.size() == 1) {
-                reply.addOutcomes(REFUSED).addSnapshots(0).addRepeats(rows.rows()).setRetryAfterMs(500);
+                reply.addOutcomes(REFUSED)
+                        .addSnapshots(0)
+                        .addRepeats(rows.rows())
+                        .setRetryAfterMs(500);
             } else {
                 reply.setAllAppliedAt(6);
             }

@@ -1,7 +1,6 @@
 package io.starling.api.rows;
 
 import io.starling.api.Cursor;
-import java.util.Arrays;
 
 /**
  * What all runs of one message have in common. It never changes, so threads may share it.

@@ -1,8 +1,8 @@
 package io.starling.benchmarks.client;
 
 import io.grpc.stub.StreamObserver;
-import io.starling.api.rows.WriteRows;
 import io.starling.api.PackedResults;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;

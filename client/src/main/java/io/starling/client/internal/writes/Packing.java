@@ -84,7 +84,8 @@ public final class Packing {
     }
 
     private static boolean isOneCall(Batch batch) {
-        return batch.runs.size() == 1 && batch.size() == batch.runs.get(0).submission.size();
+        return batch.runs.size() == 1
+                && batch.size() == batch.runs.get(0).submission.size();
     }
 
     private Sheet rowsOf(Batch batch) {

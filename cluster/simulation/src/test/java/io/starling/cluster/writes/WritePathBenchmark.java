@@ -228,8 +228,7 @@ final class WritePathBenchmark {
         }
         boolean tagged = fleet == Fleet.TAGGED || fleet == Fleet.EQUIPPED;
         if (tagged || reports < IDS || random.nextInt(100) == 0) {
-            var tags =
-                    Tags.newBuilder().addValues(random.nextInt(tagged ? 200 : 2) == 0 ? "busy" : "free");
+            var tags = Tags.newBuilder().addValues(random.nextInt(tagged ? 200 : 2) == 0 ? "busy" : "free");
             if (fleet == Fleet.EQUIPPED) {
                 tags.addAllValues(List.of("not-van", object % 3 == 0 ? "electric" : "not-electric", "night"));
             }

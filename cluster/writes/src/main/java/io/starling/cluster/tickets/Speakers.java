@@ -1,6 +1,5 @@
 package io.starling.cluster.tickets;
 
-import io.starling.cluster.shards.Masks;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -8,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Silences;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.ClearCommit;
 import io.starling.cluster.wire.ClearNotice;
@@ -233,7 +233,8 @@ public final class Speakers {
                 .filter(space -> space.getValue().getAgeNanos() >= Freshness.GRACE_NANOS)
                 .mapToLong(space -> bitOf(space.getKey()))
                 .reduce(0, Masks::or);
-        return stale != 0 && speakers.values().stream().allMatch(speaker -> (speaker.word.getWrittenSpaces() & ~stale) == 0);
+        return stale != 0
+                && speakers.values().stream().allMatch(speaker -> (speaker.word.getWrittenSpaces() & ~stale) == 0);
     }
 
     /** In {@code Word.written_spaces}. */
