@@ -37,7 +37,12 @@ final class Desks {
     void takeTurns(QueryGrids plans, PartialSink sink, Helpers helpers) {
         takeTurns(plans.areaHits, 0, sink, helpers);
         long left = own.settlement.budget.nanosLeft();
-        int threads = takeTurns(plans.nearestHits, recentSearchNanos, sink, helpers);
+        QueryTable table = own.settlement.table;
+        long byRoad = (long) Settlement.ROAD_HIT_NANOS
+                * plans.nearestHits.size()
+                * table.byRoad
+                / Math.max(1, table.subscribers());
+        int threads = takeTurns(plans.nearestHits, recentSearchNanos + byRoad, sink, helpers);
         long searched = threads * (left - own.settlement.budget.nanosLeft());
         // Searches that have used up their time wanted more.
         recentSearchNanos = Math.max(own.settlement.budget.isSpent() ? 2 * searched : searched, recentSearchNanos / 2);

@@ -51,6 +51,9 @@ final class NearestUpkeep {
         int members = ranking.members(row);
         float guard = ranking.guard(row);
         int count = takeChanges(ticket, hits, HITS_PER_CANDIDATE * ranking.room(row));
+        if (count > 0 && ranking.isByRoad(row)) {
+            settlement.countRoadHits(count);
+        }
         boolean flooded = count < 0 || hits.isFlooded(ticket);
         boolean leaving = rows.is(row, QueryRows.LEAVING);
         boolean aged = rows.is(row, QueryRows.UNARMED) && !flooded && dropAged(row);

@@ -13,6 +13,9 @@ import io.starling.model.geo.Projection;
 final class Settlement {
     // The prices of work, in nanoseconds. They were fitted to IndexBenchmark.
     static final int HIT_NANOS = 100;
+    /** Beyond that, for a query by road. */
+    static final int ROAD_HIT_NANOS = 400;
+
     static final int MEMBER_NANOS = 80;
     static final int BYTES_PER_NANO = 4;
     static final int OBJECT_NANOS = 25;
@@ -149,6 +152,10 @@ final class Settlement {
     int relabeled(int row, int change) {
         int ignoresValues = (table.rows.flags(row, QueryRows.VALUES) - 1) >>> 31;
         return fleet.log.relabeled(change) & ~(onlyFields.count(change) & ignoresValues);
+    }
+
+    void countRoadHits(int hits) {
+        workedNanos += (long) ROAD_HIT_NANOS * hits;
     }
 
     void countHits(int hits) {

@@ -1,0 +1,14 @@
+# Judging answers by road
+
+Four judges need the definition: unit tests, the simulation, `starling verify` and the bench. It is written once, in `roads.plain`, which reads lists of streets and never a map's file. A test keeps it from the search code.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Which way does it search? | Forwards from each object; backwards from the rider | Both. Forwards is the more independent, but takes a whole town for each arc, so the bench and `verify` go backwards. `TreeTest` holds the two and the server's tree against each other. |
+| How does a record of `verify` know its maps? | A copy in the record; the map's name | The name gives the place and the seed of two random towns. |
+| Is `verify --roads` the default? | Yes; no | No, since it needs an admin and level 7. |
+| How does the bench's fleet obey one-way streets? | Mark only streets that no route drives both ways; drive loops | Loops. Three lines in eight are one-way, but for those that would trap a driver. The other scenarios report as before. |
+
+The loops gather the fleet a little more, so `roads` has 10.2 million members at the full load, just over the limit for a fair one.
+
+The bench's test tells a missing member and a cost that is off by 1 ms from true answers. No bug was planted in a node to try `verify --roads` or the simulation's seeds by road.
