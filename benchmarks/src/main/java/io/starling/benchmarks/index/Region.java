@@ -45,6 +45,10 @@ final class Region implements PartialSink {
     private final List<ObjectState> queued = new ArrayList<>();
     private int queuedRows;
     private final IntArrayList removals = new IntArrayList();
+
+    /** By removal, how many rows came before it. A backlog may bring an object and take it away in one round. */
+    private final IntArrayList rowsBefore = new IntArrayList();
+
     private final List<WatchPart> paused = new ArrayList<>();
 
     /** A part's tag is this plus its place among those that are starting. Later results are not read. */
@@ -69,6 +73,7 @@ final class Region implements PartialSink {
 
     void remove(int key) {
         removals.add(key);
+        rowsBefore.add(queuedRows);
     }
 
     long activeNanos() {
@@ -109,6 +114,7 @@ final class Region implements PartialSink {
         firstTag += starting.size();
         queuedRows = 0;
         removals.clear();
+        rowsBefore.clear();
         starting.clear();
         ending.clear();
     }
@@ -139,11 +145,14 @@ final class Region implements PartialSink {
     }
 
     private void applyRows(RegionIndex index) {
-        for (int i = 0; i < removals.size(); i++) {
-            index.remove(removals.getInt(i));
-        }
-        for (int i = 0; i < queuedRows; i++) {
-            index.put(queued.get(i));
+        int row = 0;
+        for (int i = 0; i <= removals.size(); i++) {
+            for (int end = i < removals.size() ? rowsBefore.getInt(i) : queuedRows; row < end; row++) {
+                index.put(queued.get(row));
+            }
+            if (i < removals.size()) {
+                index.remove(removals.getInt(i));
+            }
         }
         index.objects();
     }
