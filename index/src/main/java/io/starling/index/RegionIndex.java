@@ -7,6 +7,7 @@ import io.starling.index.queries.RegionQuery;
 import io.starling.index.results.Helpers;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Allowance;
+import io.starling.index.store.Packed;
 import io.starling.index.store.Room;
 import io.starling.model.IndexBytes;
 import io.starling.model.Invariant;
@@ -16,10 +17,11 @@ import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import io.starling.roads.Metric;
 import io.starling.roads.RoadMap;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.PrimitiveIterator;
-import java.util.PriorityQueue;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -181,15 +183,13 @@ public final class RegionIndex {
     /** Returns its dear queries, dearest first. It reads hardly any others. */
     public List<QueryCost> dearest(int most) {
         IntStream numbers = queries == null ? IntStream.empty() : queries.table.perhapsDear(snapshot);
-        return top(numbers, most, query -> query.nanosPerSecond(snapshot), QueryCost::nanosPerSecond).stream()
-                .filter(cost -> cost.nanosPerSecond() >= QueryCost.DEAR_NANOS_PER_SECOND)
-                .toList();
+        return top(numbers, most, query -> query.nanosPerSecond(snapshot), QueryCost.DEAR_NANOS_PER_SECOND);
     }
 
     /** Returns the queries that take the most memory, largest first. It reads them all. */
     public List<QueryCost> largest(int most) {
         IntStream numbers = IntStream.range(0, queries == null ? 0 : queries.table.limit());
-        return top(numbers, most, query -> active().bytesOf(query), QueryCost::bytes);
+        return top(numbers, most, query -> active().bytesOf(query), 0);
     }
 
     public int objects() {
@@ -263,24 +263,25 @@ public final class RegionIndex {
         fleet.onSettled(next);
     }
 
-    /** The two functions give the same measure, and the first makes no garbage. */
-    private List<QueryCost> top(
-            IntStream numbers, int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
-        Comparator<QueryCost> order = Comparator.comparingLong(ofCost);
-        var top = new PriorityQueue<>(order);
-        for (PrimitiveIterator.OfInt number = numbers.iterator(); most > 0 && number.hasNext(); ) {
-            RegionQuery query = active().table.find(number.nextInt());
-            for (int i = 0; query != null && i < query.subscribers(); i++) {
-                if (top.size() == most) {
-                    if (ofQuery.applyAsLong(query) <= ofCost.applyAsLong(top.element())) {
-                        break;
-                    }
-                    top.remove();
-                }
+    /** A late host asks for thousands, and on cold code, so it sorts plain numbers. */
+    private List<QueryCost> top(IntStream numbers, int most, ToLongFunction<RegionQuery> measure, long least) {
+        var ranked = new LongArrayList();
+        numbers.forEach(number -> {
+            RegionQuery query = active().table.find(number);
+            long amount = query == null ? -1 : measure.applyAsLong(query);
+            if (amount >= least) {
+                ranked.add(Packed.of((int) Math.min(Integer.MAX_VALUE, amount), number));
+            }
+        });
+        Arrays.sort(ranked.elements(), 0, ranked.size());
+        List<QueryCost> top = new ArrayList<>();
+        while (!ranked.isEmpty() && top.size() < most) {
+            RegionQuery query = Objects.requireNonNull(active().table.find(Packed.low(ranked.popLong())));
+            for (int i = 0; i < query.subscribers() && top.size() < most; i++) {
                 top.add(cost(query.handle(i)));
             }
         }
-        return top.stream().sorted(order.reversed()).toList();
+        return top;
     }
 
     private RegionQueries active() {

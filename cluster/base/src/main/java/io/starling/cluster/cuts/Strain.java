@@ -2,6 +2,7 @@ package io.starling.cluster.cuts;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -95,12 +96,14 @@ public final class Strain {
     /**
      * Chooses the queries to shed after a strained window. There are none while it may have been a pause.
      *
+     * @param ranking gives them dearest first. That takes long, so it is asked only if some must go.
      * @param load the share of a thread that each takes by a count of its work, which no pause inflates
      * @param total the same for all queries together, dear or not
      */
-    public <T> List<T> toShed(List<T> dearestFirst, ToDoubleFunction<T> load, double total) {
+    public <T> List<T> toShed(Supplier<List<T>> ranking, ToDoubleFunction<T> load, double total) {
         boolean sure = strainedWindows >= WINDOWS_TO_BE_SURE || total > SHED_DOWN_TO;
         double excess = sure ? total * (1 - SHED_DOWN_TO / neededLoad) : 0;
+        List<T> dearestFirst = excess > 0 ? ranking.get() : List.of();
         int count = 0;
         for (T query : dearestFirst) {
             if (excess <= 0

@@ -7,12 +7,16 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.parts.PartialEntries;
 import io.starling.cluster.wire.RegionMessage;
 import io.starling.index.QueryCost;
+import io.starling.index.RegionIndex;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -285,16 +289,17 @@ final class PartServer {
     }
 
     private void shed() {
-        List<QueryCost> costs = regions.values().stream()
-                .filter(HostedRegion::isReady)
-                .flatMap(region -> region.withOrdersDone().dearest(MOST_SHED_IN_A_REGION).stream())
-                .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
-                .toList();
-        double total = regions.values().stream()
-                .mapToDouble(region -> region.index.queryNanosPerSecond() / 1e9)
-                .sum();
-        List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads, total / threads);
-        evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), PartialEntries.Kind.EVICTED, loadOf(cost)));
+        double total = 0;
+        for (HostedRegion region : regions.values()) {
+            total += (double) region.index.queryNanosPerSecond() / 1e9;
+        }
+        List<QueryCost> evicted = strain.toShed(
+                () -> ranked(index -> index.dearest(MOST_SHED_IN_A_REGION), QueryCost::nanosPerSecond),
+                cost -> loadOf(cost) / threads,
+                total / threads);
+        for (QueryCost cost : evicted) {
+            sessions.of(cost.tag()).evict(cost.tag(), PartialEntries.Kind.EVICTED, loadOf(cost));
+        }
         if (!evicted.isEmpty()) {
             evictions.accept(evicted.size());
             LOG.info("This node's host is short of time, and has ended its dearest {} queries", evicted.size());
@@ -303,11 +308,7 @@ final class PartServer {
 
     /** Parts ask before they grow, so this is needed only when something else has taken the node's room. */
     private void shedLargest() {
-        List<QueryCost> costs = regions.values().stream()
-                .filter(HostedRegion::isReady)
-                .flatMap(region -> region.withOrdersDone().largest(MOST_SHED_IN_A_REGION).stream())
-                .sorted(Comparator.comparingLong(QueryCost::bytes).reversed())
-                .toList();
+        List<QueryCost> costs = ranked(index -> index.largest(MOST_SHED_IN_A_REGION), QueryCost::bytes);
         long excessBytes = -sessions.room.spareBytes(false);
         int shed = 0;
         for (; shed < costs.size() && excessBytes > 0; shed++) {
@@ -318,6 +319,17 @@ final class PartServer {
         if (shed > 0) {
             LOG.info("This node's host is short of memory, and has ended its largest {} queries", shed);
         }
+    }
+
+    private List<QueryCost> ranked(Function<RegionIndex, List<QueryCost>> ofRegion, ToLongFunction<QueryCost> measure) {
+        List<QueryCost> costs = new ArrayList<>();
+        for (HostedRegion region : regions.values()) {
+            if (region.isReady()) {
+                costs.addAll(ofRegion.apply(region.withOrdersDone()));
+            }
+        }
+        costs.sort(Comparator.comparingLong(measure).reversed());
+        return costs;
     }
 
     private static double loadOf(QueryCost cost) {

@@ -282,7 +282,7 @@ public final class Plans implements Hosts.Listener {
         if (total <= LEAST_LOAD_TO_SHED) {
             return;
         }
-        for (DearPlans.Cost cost : strain.toShed(dear.atGateway(), DearPlans.Cost::load, total)) {
+        for (DearPlans.Cost cost : strain.toShed(dear::atGateway, DearPlans.Cost::load, total)) {
             int part = table.find(cost.part());
             if (part != NONE) {
                 giveWay(part, Resting.Cause.GATEWAY_TIME, cost.load());
