@@ -14,7 +14,7 @@ The gateway follows the centre at the ledger, as for `ids`, and moves an ordinar
 
 A query is halted, and so stale, before a snapshot at which its centre could trail by 450 ms. A pause of the cuts of that length therefore places all such queries again.
 
-At a tenth of the full load, with 3,000 of the 24,000 nearest queries around objects, three nodes took 2.80 cores against 2.84, and nothing was stale. That is one run of 15 s each. Those 3,000 no longer moved by themselves.
+At the full load, with 30,000 of the 240,000 nearest queries around objects, the servers took 11.3 cores against 11.2 for `rush`, and nothing was stale. That is one run each, and `rush` was profiled. Those 30,000 no longer moved by themselves.
 
 ## One-shot
 
