@@ -44,17 +44,20 @@ final class ActorRunner {
     private final AtomicBoolean swamped = new AtomicBoolean();
     private Actor actor = (from, message) -> {};
 
-    private @Nullable ThreadLane lane;
-    private volatile @Nullable Thread ownThread;
-    private volatile boolean apart;
-    private volatile boolean recalled;
+    private final SideThread own;
+
+/** Null while its loop has it. */
+private volatile @Nullable SideThread side;
+
+private volatile @Nullable SideThread wanted;
 
     ActorRunner(ThreadPlatform platform, Address self, ActorLoop loop) {
         this.platform = platform;
         this.self = self;
         this.loop = loop;
         name = Slots.name(self.slot());
-        flows = new Flows(self, this::post, () -> actor);
+        own = new SideThread(name, platform::stopped);
+flows = new Flows(self, this::post, () -> actor);
         outbox = new Outbox(loop, !self.isQueries());
         loans = new Loans(platform.transport.pool());
     }
@@ -104,7 +107,7 @@ final class ActorRunner {
 
     /** Must be called on the loop. Only an actor that is apart can fall behind its sockets. */
     void holdBackIfSwamped() {
-        if (apart && mailBytes.get() > Flows.MOST_MAIL_BYTES) {
+        if (isApart() && mailBytes.get() > Flows.MOST_MAIL_BYTES) {
             loop.endpoint.holdBack(self.slot());
             swamped.set(true);
             resumeIfDrained();
@@ -118,12 +121,12 @@ final class ActorRunner {
     }
 
     boolean isApart() {
-        return apart;
+        return side != null;
     }
 
     void checkThread() {
         Invariant.check(
-                apart ? Thread.currentThread().equals(ownThread) : loop.inEventLoop(),
+                isApart() ? Thread.currentThread().equals(ownThread()) : loop.inEventLoop(),
                 "Another thread has used what belongs to the actor %s.",
                 name);
     }
@@ -132,29 +135,54 @@ final class ActorRunner {
         return longTurns.anySince(nanos);
     }
 
-    /** The thread that has the actor, if that is its own. */
+    /** The thread that has the actor, unless that is its loop's. */
     @Nullable
     Thread ownThread() {
-        return apart ? ownThread : null;
+        SideThread present = side;
+        return present == null ? null : present.thread();
+    }
+
+    /** Where it is or is about to go, or null for its loop. */
+    @Nullable
+    SideThread wanted() {
+        return wanted;
     }
 
     /** Must be called on the loop, while the actor is there. */
     void goApart() {
-        lane = lane == null ? new ThreadLane(name) : lane;
-        recalled = false;
-        apart = true;
-        lane.execute(this::runApart);
+        wanted = own;
+        handOver();
     }
 
     /** Asks an actor that is apart to come back after its turn. */
     void recall() {
-        recalled = true;
+        askToMove(null);
+    }
+
+    void askForOwnThread() {
+        askToMove(own);
+    }
+
+    /** It has no effect unless the actor is apart. */
+    void askToMove(@Nullable SideThread next) {
+        wanted = next;
         wake();
+    }
+
+    /** Only the thread that has it may call, between turns. */
+    void handOver() {
+        SideThread next = platform.stopped() ? null : wanted;
+        side = next;
+        if (next != null) {
+            next.admit(this);
+        } else if (!platform.stopped()) {
+            loop.execute(() -> {});
+        }
     }
 
     /** Waits until a recalled actor's own thread has let go of it. */
     void awaitReturn() {
-        while (apart) {
+        while (isApart()) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
     }
@@ -194,26 +222,13 @@ final class ActorRunner {
         }
     }
 
-    private void runApart() {
-        ownThread = Thread.currentThread();
-        while (!recalled && !platform.stopped()) {
-            turnIfDue();
-            if (mail.isEmpty() && !recalled) {
-                LockSupport.parkNanos(timers.delayNanos(System.nanoTime()));
-            }
-        }
-        apart = false;
-        if (!platform.stopped()) {
-            loop.execute(() -> {});
-        }
-    }
-
     /** Any thread may call. */
     void wake() {
-        if (!apart) {
+        SideThread present = side;
+        if (present == null) {
             loop.wake();
-        } else if (!Thread.currentThread().equals(ownThread)) {
-            LockSupport.unpark(ownThread);
+        } else {
+            present.wake();
         }
     }
 }
