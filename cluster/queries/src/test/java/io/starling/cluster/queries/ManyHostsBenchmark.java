@@ -47,7 +47,7 @@ import java.util.stream.Stream;
  * Times the query thread of a gateway with an eighth of the full load's queries, among real hosts and relays. Each host has one
  * box of a square grid, and the relays' bundles arrive over half a round. Run by hand, with the boxes along a side, the
  * milliseconds of a round, k, and the milliseconds by which a quarter of the relays are late. With a k above 5, each rider also
- * excludes an id of its own. The property {@code ahead} has all look so many seconds ahead.
+ * excludes an id of its own.
  */
 final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private static final int OBJECTS = 1 << 19;
@@ -169,8 +169,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
                 .setName("q" + query)
                 .setMoves(true)
                 .getQueryBuilder();
-        search.setAheadSeconds(Integer.getInteger("ahead", 0));
-if (k > 5) {
+        if (k > 5) {
             search.addExclude("rider-" + query);
         }
         search.getNearestBuilder()

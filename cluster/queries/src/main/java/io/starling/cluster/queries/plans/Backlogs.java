@@ -77,7 +77,7 @@ final class Backlogs {
         boolean small = rows[plan.backlog + BYTES] <= SMALL_BYTES;
         // A nearest query's k members must come together, whatever they take. An area can start again in pieces.
         boolean alone = plan.search.isNearest() && liveBytes == rows[plan.backlog + BYTES];
-        boolean resetIsLess = !small && (plan.merge != null || plan.speaker >= 0) && rows[plan.backlog + BYTES] > plan.keptBytes();
+        boolean resetIsLess = !small && plan.merge != null && rows[plan.backlog + BYTES] > plan.merge.bytes();
         return !small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes() && !alone));
     }
 

@@ -49,9 +49,7 @@ final class Delivery {
             }
         } else if (plan.search.counts) {
             concludeCount(plan, snapshot, whole);
-        } else if (plan.speaker == Speakers.LOST) {
-placer.interrupt(plan, snapshot, Upset.WIDENED);
-} else if (!plan.search.isNearest()) {
+        } else if (!plan.search.isNearest()) {
             deliver(plan, snapshot, bytes, offset, length, !whole);
         } else if (whole) {
             concludeNearest(plan, snapshot, usual, bytes, offset, length);
@@ -79,11 +77,9 @@ placer.interrupt(plan, snapshot, Upset.WIDENED);
         Reach.Verdict verdict = reach.judge(plan, table, usual);
         NearestMerge merge = plan.merge;
         if (verdict == Reach.Verdict.UNCERTAIN) {
-plan.speaker = plan.speaker == PartTable.NONE ? PartTable.NONE : Speakers.LOST;
             placer.interrupt(plan, snapshot, Upset.WIDENED);
         } else if (merge == null) {
-            int part = plan.partWithMembers();
-plan.audience.onFarthest(plan.number, table.count(part), table.lastMeters(part));
+            plan.audience.onFarthest(plan.number, table.count(plan.firstPart), table.lastMeters(plan.firstPart));
             deliver(plan, snapshot, bytes, offset, length, false);
         } else {
             if (plan.exactAt == 0) {
@@ -93,10 +89,7 @@ plan.audience.onFarthest(plan.number, table.count(part), table.lastMeters(part))
             int members = Math.min(plan.search.k, merge.size());
             plan.audience.onFarthest(plan.number, members, members == 0 ? 0 : merge.meters(members - 1));
             deliver(plan, snapshot, change.array(), 0, change.size(), false);
-if (verdict == Reach.Verdict.EXACT && plan.isLive()) {
-Speakers.choose(plan, merge);
-}
-plan.charge();
+            plan.charge();
             // What it needed only to find its first members goes at once, since that saves more than it costs.
             if (verdict == Reach.Verdict.EXACT_BUT_WASTEFUL
                     && plan.isLive()

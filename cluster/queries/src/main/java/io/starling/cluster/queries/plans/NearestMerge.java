@@ -75,15 +75,6 @@ final class NearestMerge {
         return Double.longBitsToDouble(rows[rank * COLUMNS + METERS]);
     }
 
-    /** The part that all members are of, or {@link PartTable#NONE} if there are none, or others, or some may be missing. */
-    int onlyPart() {
-        long part = size == 0 || horizonMeters < Double.POSITIVE_INFINITY ? PartTable.NONE : rows[NAME] >>> Integer.SIZE;
-        for (int rank = 1; rank < size && part != PartTable.NONE; rank++) {
-            part = rows[rank * COLUMNS + NAME] >>> Integer.SIZE == part ? part : PartTable.NONE;
-        }
-        return (int) part;
-    }
-
     /** Every part with members is about to start again. */
     void forgetHorizon() {
         horizonMeters = Double.POSITIVE_INFINITY;

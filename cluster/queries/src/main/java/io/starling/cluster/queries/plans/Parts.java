@@ -90,11 +90,10 @@ final class Parts {
 
     /** Makes it unsent. The caller must send it at once, since its host could not be told to drop it. */
     void renew(int part) {
-        Plan plan = table.plan(part);
-if (plan.merge != null) {
-plan.merge.removePart(part);
-}
-plan.speaker = plan.speaker == part ? Speakers.LOST : plan.speaker;
+        NearestMerge merge = table.plan(part).merge;
+        if (merge != null) {
+            merge.removePart(part);
+        }
         table.renew(part);
     }
 

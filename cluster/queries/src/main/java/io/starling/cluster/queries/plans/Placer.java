@@ -100,7 +100,6 @@ final class Placer {
         plan.merge = null;
         scouts.dismiss(plan);
         parts.endAll(plan);
-plan.speaker = NONE;
         backlogs.clear(plan);
         plan.enter(state);
         plan.charge();
@@ -210,7 +209,7 @@ plan.speaker = NONE;
     }
 
     /**
-     * Its reader needs a reset unless the members were merged before and still are, or still come from one speaker.
+     * Its reader needs a reset unless the members were merged before and still are.
      *
      * @param keepsMerge even with one part, which then need not start again
      */
@@ -218,22 +217,16 @@ plan.speaker = NONE;
         boolean alone = plan.parts == 1 && plan.scout == null && !keepsMerge;
         NearestMerge merge = alone ? null : plan.merge;
         boolean overfull = merge != null && merge.horizonMeters() < Double.POSITIVE_INFINITY;
-        boolean keepsGuards = !alone && (merge != null || plan.speaker != NONE);
-boolean lacksMembers = merge == null && !Speakers.staysOn(plan, table);
-if (!keepsGuards) {
-backlogs.clear(plan);
-}
-if (lacksMembers) {
-plan.floor = Math.max(plan.floor, plan.exactAt);
-plan.exactAt = 0;
-plan.speaker = NONE;
-plan.merge = alone ? null : new NearestMerge();
-} else if (merge != null) {
-merge.forgetHorizon();
-}
+        if (merge == null) {
+            plan.exactAt = 0;
+            backlogs.clear(plan);
+            plan.merge = alone ? null : new NearestMerge();
+        } else {
+            merge.forgetHorizon();
+        }
         for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
             boolean unsent = table.state(part) == PartTable.State.UNSENT;
-            if (unsent || !keepsGuards || ((overfull || lacksMembers) && table.count(part) > 0) || !Reach.canStay(plan, table, part)) {
+            if (unsent || merge == null || (overfull && table.count(part) > 0) || !Reach.canStay(plan, table, part)) {
                 parts.renew(part);
                 table.setReachMeters(part, Reach.ofPart(plan, table.route(part).box));
                 parts.send(part);

@@ -91,11 +91,6 @@ public abstract class Plan {
     @Nullable
     NearestMerge merge;
 
-    /** The one of its several parts that has members, if it needs no merge for that. See {@link Speakers}. */
-    int speaker = PartTable.NONE;
-
-    byte mergesLeft;
-
     /** What guards the boxes within its reach in which it has no part, if there are any. */
     @Nullable
     Scout scout;
@@ -251,11 +246,6 @@ public abstract class Plan {
     /** Whether it has one part whose entries are its reader's changes as they stand. */
     final boolean passesThrough() {
         return parts == 1 && merge == null && !namesLeavers && backlog == Backlogs.NONE;
-    }
-
-    /** For a nearest query without a merge: the part that has its members. */
-    final int partWithMembers() {
-        return speaker >= 0 ? speaker : firstPart;
     }
 
     /** The test of which boxes it would need if it were placed now. */

@@ -82,16 +82,12 @@ final class Publisher {
         if (!waitsAnyway && (plan.unbegunParts == 0 || !plan.search.isNearest())) {
             touch(plan);
         }
-        if ((plan.merge != null || plan.speaker >= 0) && plan.isPlaced() && backlogs.isTooLong(plan, snapshot)) {
+        if (plan.merge != null && plan.isPlaced() && backlogs.isTooLong(plan, snapshot)) {
             // Its members sum up any number of entries, so it need not keep them for a host that is far behind.
             placer.pause(plan, backlogs.oldest(plan));
             plan.exactAt = 0;
             plan.floor = Math.max(plan.floor, snapshot);
-if (plan.merge == null) {
-plan.speaker = Speakers.LOST;
-placer.interrupt(plan, snapshot, Upset.WIDENED);
-}
-applyThrough(plan, snapshot);
+            applyThrough(plan, snapshot);
             backlogs.removeThrough(plan, snapshot);
             plan.charge();
             return true;
@@ -270,9 +266,9 @@ applyThrough(plan, snapshot);
                 continue;
             }
             usual &= table.isWhole(part) && !table.isDisplaced(part);
-            if (merge == null && (plan.speaker == NONE || Speakers.passes(plan, part, held))) {
-netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength(), writtenAt);
-} else if (merge != null && !table.isDisplaced(part)) {
+            if (merge == null) {
+                netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength(), writtenAt);
+            } else if (!table.isDisplaced(part)) {
                 changeReader.open(
                         held.bytes(), held.changeOffset(), held.changeOffset() + held.changeLength(), writtenAt);
                 merge.apply(part, changeReader, Reach.mostMembers(plan.search.k));
@@ -288,9 +284,7 @@ netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength
             change.reset();
         }
         if (plan.merge == null) {
-            // A speaker names no leavers, so its change can be copied as it is.
-NetChange.Leavers leavers = plan.speaker == NONE ? NetChange.Leavers.NAMELESS : NetChange.Leavers.NAMED;
-netChange.fold(backlogs.bytes(), plan.search.moves, leavers, change);
+            netChange.fold(backlogs.bytes(), plan.search.moves, NetChange.Leavers.NAMELESS, change);
         }
         backlogs.removeThrough(plan, snapshot);
         delivery.conclude(plan, snapshot, usual, change.array(), 0, change.size());

@@ -159,13 +159,10 @@ final class Reach {
     Verdict judge(Plan plan, PartTable table, boolean usual) {
         Search search = plan.search;
         NearestMerge merge = plan.merge;
-        int count = merge == null ? table.count(plan.partWithMembers()) : merge.size();
+        int count = merge == null ? table.count(plan.firstPart) : merge.size();
         double horizonMeters = merge == null ? Double.POSITIVE_INFINITY : merge.horizonMeters();
-        double lastMeters = merge == null
-                ? table.lastMeters(plan.partWithMembers())
-                : count < search.k ? horizonMeters : merge.meters(search.k - 1);
-double clearMeters = plan.leastReachMeters;
-if (!usual || plan.parts == 1 || count < search.k || lastMeters > clearMeters) {
+        double clearMeters = plan.leastReachMeters;
+        if (!usual || merge == null || count < search.k || merge.meters(search.k - 1) > clearMeters) {
             clearMeters = clearMeters(plan, table);
         }
         if (Double.isNaN(clearMeters)) {
@@ -179,7 +176,9 @@ if (!usual || plan.parts == 1 || count < search.k || lastMeters > clearMeters) {
             }
             return exact ? Verdict.EXACT : Verdict.UNCERTAIN;
         }
-        
+        double lastMeters = merge == null
+                ? table.lastMeters(plan.firstPart)
+                : count < search.k ? horizonMeters : merge.meters(search.k - 1);
         boolean uncertain = Math.min(lastMeters, search.limitMeters) > clearMeters || lastMeters >= horizonMeters;
         // A distance that has outgrown a reach of its own may well go on growing.
         double margin = (uncertain && plan.urgent && !plan.once ? 2 : 1) / Math.sqrt(search.k);
