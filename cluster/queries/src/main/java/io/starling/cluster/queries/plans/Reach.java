@@ -21,6 +21,9 @@ final class Reach {
     private static final double LEAST_WIDENED_METERS = 1_000;
     private static final int BLIND_WIDENINGS = 3;
 
+    /** The share of the usual margin that is left to a plan which is {@link Plan#tight}. */
+private static final double TIGHT = Double.parseDouble(System.getProperty("q.tight", "0.25"));
+
     // By road, each part grows a tree as far as it reaches, at a cost that goes with the area.
     private static final double LEAST_STEP_BY_ROAD = 1.25;
     private static final double MARGIN_BY_ROAD = 0.5;
@@ -73,7 +76,7 @@ final class Reach {
         double meters = plan.search.byRoad && plan.parts == 1 ? plan.clearMeters : plan.idealMeters;
         boolean whole = meters >= plan.search.limitMeters
                 || (!plan.search.byRoad
-                        && (plan.parts == 1 || plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
+                        && (plan.parts == 1 || plan.blindTries > 0 || (!plan.tight && box.contains(plan.lonE7, plan.latE7))));
         return whole ? Double.POSITIVE_INFINITY : meters;
     }
 
@@ -83,13 +86,21 @@ final class Reach {
         double meters = Math.min(search.limitMeters, table.reachMeters(part));
         double root = Math.sqrt(search.k);
         // Half of the margin beyond the k-th distance may have been used up.
-        double share = plan.idealMeters >= search.limitMeters ? 1 : (root + 0.5) / (root + 1);
+        double margin = plan.tight ? TIGHT : 1;
+double share = plan.idealMeters >= search.limitMeters ? 1 : (root + margin / 2) / (root + margin);
         boolean reaches = meters >= share * plan.idealMeters;
         if (table.isDisplaced(part)) {
             return reaches && table.isWhole(part) && table.count(part) == 0;
         }
-        boolean wasteful = table.count(part) > 0 && meters > WASTEFUL * ofPart(plan, table.route(part).box);
+        boolean wasteful = table.count(part) > 0
+ && (plan.tight ? table.lastMeters(part) > plan.idealMeters : meters > WASTEFUL * ofPart(plan, table.route(part).box));
         return !wasteful && (reaches || table.count(part) >= search.k);
+    }
+
+    /** Takes an exact plan, and how far its k-th member is. */
+    static void tighten(Plan plan, double lastMeters) {
+        plan.tight = true;
+        plan.idealMeters = Math.min(plan.idealMeters, lastMeters * (1 + TIGHT / Math.sqrt(plan.search.k)) + SLACK_METERS);
     }
 
     /** How many times the area that is wasteful its parts cover, or 1. */
@@ -122,8 +133,9 @@ final class Reach {
         plan.lonE7 = lonE7;
         plan.latE7 = latE7;
         plan.blindTries = 0;
-        plan.exploring = true;
-        // Such queries come in a rush, which has no time for the parts that a full margin would add.
+plan.exploring = true;
+plan.tight = false;
+// Such queries come in a rush, which has no time for the parts that a full margin would add.
         double meters = lastMeters > 0
                 ? lastMeters * (1 + 0.25 / Math.sqrt(plan.search.k)) + SLACK_METERS
                 : recall(plan, CELL_SHIFTS.length - 1);
@@ -170,6 +182,7 @@ final class Reach {
         }
         if (count < search.k && horizonMeters == Double.POSITIVE_INFINITY) {
             boolean exact = clearMeters >= search.limitMeters;
+plan.tight = false;
             plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
             if (exact) {
                 remember(plan);
@@ -181,7 +194,8 @@ final class Reach {
                 : count < search.k ? horizonMeters : merge.meters(search.k - 1);
         boolean uncertain = Math.min(lastMeters, search.limitMeters) > clearMeters || lastMeters >= horizonMeters;
         // A distance that has outgrown a reach of its own may well go on growing.
-        double margin = (uncertain && plan.urgent && !plan.once ? 2 : 1) / Math.sqrt(search.k);
+        plan.tight &= !uncertain;
+        double margin = (uncertain && plan.urgent && !plan.once ? 2 : plan.tight ? TIGHT : 1) / Math.sqrt(search.k);
         margin *= search.byRoad ? MARGIN_BY_ROAD : 1;
         plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + margin) + SLACK_METERS);
         plan.blindTries = 0;
