@@ -12,8 +12,7 @@ import java.util.function.Predicate;
 final class Delivery {
     private static final int CHANGES_PER_PLACED_PART = 10;
 
-    static final boolean ON = !Boolean.getBoolean("q.off");
-private final Placer placer;
+    private final Placer placer;
     private final PartTable table;
     private final PartSnapshots snapshots;
     private final Reach reach;
@@ -96,12 +95,9 @@ private final Placer placer;
                     && plan.isLive()
                     && (explored || hasEarnedNarrowing(plan))) {
                 placer.interrupt(plan, snapshot + 1, Upset.NARROWED);
-} else if (ON && verdict == Reach.Verdict.EXACT && usual && change.size() == 0 && merge.size() > members && !plan.search.byRoad && hasEarnedNarrowing(plan)) {
-Reach.tighten(plan, merge.meters(members - 1));
-placer.interrupt(plan, snapshot + 1, Upset.NARROWED);
-}
-}
-}
+            }
+        }
+    }
 
     /**
      * A distance that has shrunk may grow again, so the reach stays until it has cost about as much as a placing.

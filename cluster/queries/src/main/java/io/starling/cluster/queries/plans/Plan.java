@@ -114,10 +114,7 @@ public abstract class Plan {
 
     byte regrets;
 
-    /** Members beyond its k have cost it a placing's worth of changes, so its parts reach hardly further than the k-th. */
-boolean tight;
-
-/** How many times in a row it has found too few members to tell how far to look. */
+    /** How many times in a row it has found too few members to tell how far to look. */
     byte blindTries;
 
     /** Its ideal reach will be news to other queries nearby. */

@@ -21,9 +21,6 @@ final class Reach {
     private static final double LEAST_WIDENED_METERS = 1_000;
     private static final int BLIND_WIDENINGS = 3;
 
-    /** The share of the usual margin that is left to a plan which is {@link Plan#tight}. */
-private static final double TIGHT = Double.parseDouble(System.getProperty("q.tight", "0.25"));
-
     // By road, each part grows a tree as far as it reaches, at a cost that goes with the area.
     private static final double LEAST_STEP_BY_ROAD = 1.25;
     private static final double MARGIN_BY_ROAD = 0.5;
@@ -76,7 +73,7 @@ private static final double TIGHT = Double.parseDouble(System.getProperty("q.tig
         double meters = plan.search.byRoad && plan.parts == 1 ? plan.clearMeters : plan.idealMeters;
         boolean whole = meters >= plan.search.limitMeters
                 || (!plan.search.byRoad
-                        && (plan.parts == 1 || plan.blindTries > 0 || (!plan.tight && box.contains(plan.lonE7, plan.latE7))));
+                        && (plan.parts == 1 || plan.blindTries > 0 || box.contains(plan.lonE7, plan.latE7)));
         return whole ? Double.POSITIVE_INFINITY : meters;
     }
 
@@ -86,21 +83,13 @@ private static final double TIGHT = Double.parseDouble(System.getProperty("q.tig
         double meters = Math.min(search.limitMeters, table.reachMeters(part));
         double root = Math.sqrt(search.k);
         // Half of the margin beyond the k-th distance may have been used up.
-        double margin = plan.tight ? TIGHT : 1;
-double share = plan.idealMeters >= search.limitMeters ? 1 : (root + margin / 2) / (root + margin);
+        double share = plan.idealMeters >= search.limitMeters ? 1 : (root + 0.5) / (root + 1);
         boolean reaches = meters >= share * plan.idealMeters;
         if (table.isDisplaced(part)) {
             return reaches && table.isWhole(part) && table.count(part) == 0;
         }
-        boolean wasteful = table.count(part) > 0
- && (plan.tight ? table.lastMeters(part) > plan.idealMeters : meters > WASTEFUL * ofPart(plan, table.route(part).box));
+        boolean wasteful = table.count(part) > 0 && meters > WASTEFUL * ofPart(plan, table.route(part).box);
         return !wasteful && (reaches || table.count(part) >= search.k);
-    }
-
-    /** Takes an exact plan, and how far its k-th member is. */
-    static void tighten(Plan plan, double lastMeters) {
-        plan.tight = true;
-        plan.idealMeters = Math.min(plan.idealMeters, lastMeters * (1 + TIGHT / Math.sqrt(plan.search.k)) + SLACK_METERS);
     }
 
     /** How many times the area that is wasteful its parts cover, or 1. */
@@ -133,9 +122,8 @@ double share = plan.idealMeters >= search.limitMeters ? 1 : (root + margin / 2) 
         plan.lonE7 = lonE7;
         plan.latE7 = latE7;
         plan.blindTries = 0;
-plan.exploring = true;
-plan.tight = false;
-// Such queries come in a rush, which has no time for the parts that a full margin would add.
+        plan.exploring = true;
+        // Such queries come in a rush, which has no time for the parts that a full margin would add.
         double meters = lastMeters > 0
                 ? lastMeters * (1 + 0.25 / Math.sqrt(plan.search.k)) + SLACK_METERS
                 : recall(plan, CELL_SHIFTS.length - 1);
@@ -182,7 +170,6 @@ plan.tight = false;
         }
         if (count < search.k && horizonMeters == Double.POSITIVE_INFINITY) {
             boolean exact = clearMeters >= search.limitMeters;
-plan.tight = false;
             plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
             if (exact) {
                 remember(plan);
@@ -194,8 +181,7 @@ plan.tight = false;
                 : count < search.k ? horizonMeters : merge.meters(search.k - 1);
         boolean uncertain = Math.min(lastMeters, search.limitMeters) > clearMeters || lastMeters >= horizonMeters;
         // A distance that has outgrown a reach of its own may well go on growing.
-        plan.tight &= !uncertain;
-        double margin = (uncertain && plan.urgent && !plan.once ? 2 : plan.tight ? TIGHT : 1) / Math.sqrt(search.k);
+        double margin = (uncertain && plan.urgent && !plan.once ? 2 : 1) / Math.sqrt(search.k);
         margin *= search.byRoad ? MARGIN_BY_ROAD : 1;
         plan.idealMeters = Math.min(search.limitMeters, lastMeters * (1 + margin) + SLACK_METERS);
         plan.blindTries = 0;
