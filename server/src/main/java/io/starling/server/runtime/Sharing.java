@@ -61,7 +61,7 @@ final class Sharing {
                 .map(actor -> new Load(actor, shareOf(actor.workload, nowNanos)))
                 .sorted(Comparator.comparingDouble(Load::share))
                 .toList();
-        regroup(idlestFirst.stream().filter(each -> each.actor.isApart() && each.actor.self.isQueries()).toList(), nowNanos);
+        regroup(idlestFirst.stream().filter(each -> each.actor.isApart() && each.actor.self.isQueries()).toList());
 if (load <= FULL) { double spare = ROOMY - load;
             idlestFirst.stream()
                     .filter(each -> each.actor.isApart() && each.share < spare && isCalm(each.actor, nowNanos))
@@ -79,7 +79,7 @@ if (load <= FULL) { double spare = ROOMY - load;
     }
 
     /** Scatters the actors of a side thread that is full, and brings those of threads with room together. */
-    static void regroup(List<Load> apart, long nowNanos) {
+    static void regroup(List<Load> apart) {
         Map<SideThread, List<Load>> byThread = new HashMap<>();
         for (Load each : apart) {
             SideThread thread = each.actor.wanted();
@@ -94,7 +94,7 @@ if (load <= FULL) { double spare = ROOMY - load;
         for (List<Load> group : groups) {
             if (sum(group) > SIDE_FULL) {
                 group.forEach(each -> each.actor.askForOwnThread());
-            } else if (group.stream().allMatch(each -> isCalm(each.actor, nowNanos))) {
+            } else {
                 boolean fits = gathering != null && gathered + sum(group) < SIDE_ROOMY;
                 gathering = fits ? gathering : group.get(0).actor.wanted();
                 gathered = sum(group) + (fits ? gathered : 0);

@@ -1,5 +1,6 @@
 package io.starling.server.runtime;
 
+import java.util.concurrent.TimeUnit;
 import io.starling.server.net.Wakes;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * some. Those that share one are woken together, and what they send wakes each receiver once.
  */
 final class SideThread {
-    private final ThreadLane lane;
+    /** A sudden load shows in this before it does in any share of the time. */
+static final long LONG_PASS_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+private final ThreadLane lane;
     private final BooleanSupplier stopped;
     private final Queue<ActorRunner> arrivals = new ConcurrentLinkedQueue<>();
 
@@ -76,15 +80,15 @@ final class SideThread {
     }
 
     private void takeTurns() {
-        boolean isShared = actors.size() > 1;
+        long beganNanos = System.nanoTime();
+boolean isShared = actors.size() > 1;
         if (isShared) {
             wakes.hold();
         }
         for (int i = 0; i < actors.size(); i++) {
-            ActorRunner actor = actors.get(i);
-            actor.turnIfDue();
-            if (isShared && actor.hadLongTurnSince(System.nanoTime() - Sharing.LONG_TURN_NANOS)) {
-                actors.forEach(ActorRunner::askForOwnThread); // All get the same news, so their turns would be as long.
+            actors.get(i).turnIfDue();
+if (isShared && System.nanoTime() - beganNanos > LONG_PASS_NANOS) {
+actors.forEach(ActorRunner::askForOwnThread);
                 break;
             }
         }

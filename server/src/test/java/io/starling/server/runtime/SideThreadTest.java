@@ -53,14 +53,14 @@ class SideThreadTest {
             Thread.yield();
         }
         actors.get(2).post(() -> {
-            for (long began = System.nanoTime(); System.nanoTime() - began < 10 * Sharing.LONG_TURN_NANOS; ) {
+            for (long began = System.nanoTime(); System.nanoTime() - began < 2 * SideThread.LONG_PASS_NANOS; ) {
                 Thread.onSpinWait();
             }
         });
         while (actors.stream().map(SideThreadTest::threadOf).distinct().count() < actors.size()) {
             Thread.yield();
         }
-        assertThat(threadsAt(0.05)).as("while that turn is recent").isEqualTo(2);
+        assertThat(threadsAt(0.05)).isEqualTo(1);
     }
 
     @Test
@@ -88,7 +88,7 @@ class SideThreadTest {
     }
 
     private long threadsAt(double share) {
-        Sharing.regroup(actors.stream().map(actor -> new Load(actor, share)).toList(), System.nanoTime());
+        Sharing.regroup(actors.stream().map(actor -> new Load(actor, share)).toList());
         return actors.stream().map(ActorRunner::wanted).distinct().count();
     }
 
