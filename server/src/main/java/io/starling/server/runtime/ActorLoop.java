@@ -32,7 +32,6 @@ final class ActorLoop extends SingleThreadIoEventLoop {
     private final List<ActorRunner> actors = new ArrayList<>();
     private final Carriers carriers;
     private final Wakes wakes = new Wakes();
-private final Runnable waking = this::wake;
     private @Nullable ScheduledFuture<?> alarm;
     private long alarmNanos;
     private long turnsNanos;
@@ -68,12 +67,6 @@ private final Runnable waking = this::wake;
     /** Any thread may call. */
     void wake() {
         wakeup(inEventLoop());
-    }
-
-    /** Like {@link #execute}, but a thread that holds its {@link Wakes} back wakes the loop only after its last task. */
-    void executeWithOthers(Runnable task) {
-        lazyExecute(task);
-        Wakes.run(waking);
     }
 
     private void receive(String fromNode, Frame frame, Envelope message) {

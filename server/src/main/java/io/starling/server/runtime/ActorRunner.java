@@ -44,20 +44,17 @@ final class ActorRunner {
     private final AtomicBoolean swamped = new AtomicBoolean();
     private Actor actor = (from, message) -> {};
 
-    private final SideThread own;
-
-/** Null while its loop has it. */
-private volatile @Nullable SideThread side;
-
-private volatile @Nullable SideThread wanted;
+    private @Nullable ThreadLane lane;
+    private volatile @Nullable Thread ownThread;
+    private volatile boolean apart;
+    private volatile boolean recalled;
 
     ActorRunner(ThreadPlatform platform, Address self, ActorLoop loop) {
         this.platform = platform;
         this.self = self;
         this.loop = loop;
         name = Slots.name(self.slot());
-        own = new SideThread(name, platform::stopped);
-flows = new Flows(self, this::post, () -> actor);
+        flows = new Flows(self, this::post, () -> actor);
         outbox = new Outbox(loop, !self.isQueries());
         loans = new Loans(platform.transport.pool());
     }
@@ -107,7 +104,7 @@ flows = new Flows(self, this::post, () -> actor);
 
     /** Must be called on the loop. Only an actor that is apart can fall behind its sockets. */
     void holdBackIfSwamped() {
-        if (isApart() && mailBytes.get() > Flows.MOST_MAIL_BYTES) {
+        if (apart && mailBytes.get() > Flows.MOST_MAIL_BYTES) {
             loop.endpoint.holdBack(self.slot());
             swamped.set(true);
             resumeIfDrained();
@@ -121,12 +118,12 @@ flows = new Flows(self, this::post, () -> actor);
     }
 
     boolean isApart() {
-        return side != null;
+        return apart;
     }
 
     void checkThread() {
         Invariant.check(
-                isApart() ? Thread.currentThread().equals(ownThread()) : loop.inEventLoop(),
+                apart ? Thread.currentThread().equals(ownThread) : loop.inEventLoop(),
                 "Another thread has used what belongs to the actor %s.",
                 name);
     }
@@ -135,54 +132,29 @@ flows = new Flows(self, this::post, () -> actor);
         return longTurns.anySince(nanos);
     }
 
-    /** The thread that has the actor, unless that is its loop's. */
+    /** The thread that has the actor, if that is its own. */
     @Nullable
     Thread ownThread() {
-        SideThread present = side;
-        return present == null ? null : present.thread();
-    }
-
-    /** Where it is or is about to go, or null for its loop. */
-    @Nullable
-    SideThread wanted() {
-        return wanted;
+        return apart ? ownThread : null;
     }
 
     /** Must be called on the loop, while the actor is there. */
     void goApart() {
-        wanted = own;
-        handOver();
+        lane = lane == null ? new ThreadLane(name) : lane;
+        recalled = false;
+        apart = true;
+        lane.execute(this::runApart);
     }
 
     /** Asks an actor that is apart to come back after its turn. */
     void recall() {
-        askToMove(null);
-    }
-
-    void askForOwnThread() {
-        askToMove(own);
-    }
-
-    /** It has no effect unless the actor is apart. */
-    void askToMove(@Nullable SideThread next) {
-        wanted = next;
+        recalled = true;
         wake();
-    }
-
-    /** Only the thread that has it may call, between turns. */
-    void handOver() {
-        SideThread next = platform.stopped() ? null : wanted;
-        side = next;
-        if (next != null) {
-            next.admit(this);
-        } else if (!platform.stopped()) {
-            loop.execute(() -> {});
-        }
     }
 
     /** Waits until a recalled actor's own thread has let go of it. */
     void awaitReturn() {
-        while (isApart()) {
+        while (apart) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
     }
@@ -222,13 +194,26 @@ flows = new Flows(self, this::post, () -> actor);
         }
     }
 
+    private void runApart() {
+        ownThread = Thread.currentThread();
+        while (!recalled && !platform.stopped()) {
+            turnIfDue();
+            if (mail.isEmpty() && !recalled) {
+                LockSupport.parkNanos(timers.delayNanos(System.nanoTime()));
+            }
+        }
+        apart = false;
+        if (!platform.stopped()) {
+            loop.execute(() -> {});
+        }
+    }
+
     /** Any thread may call. */
     void wake() {
-        SideThread present = side;
-        if (present == null) {
+        if (!apart) {
             loop.wake();
-        } else {
-            present.wake();
+        } else if (!Thread.currentThread().equals(ownThread)) {
+            LockSupport.unpark(ownThread);
         }
     }
 }

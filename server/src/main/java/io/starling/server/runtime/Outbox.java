@@ -41,10 +41,10 @@ final class Outbox {
         List<Letter> taken = letters;
         letters = new ArrayList<>();
         long number = ++handed;
-        loop.executeWithOthers(() -> {
-write(taken);
-written = number;
-});
+        loop.execute(() -> {
+            write(taken);
+            written = number;
+        });
     }
 
     private void write(List<Letter> batch) {

@@ -1,6 +1,5 @@
 package io.starling.server.runtime;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -8,9 +7,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides which of a loop's actors run apart, on other threads. One thread that takes a round through all its
- * stages sleeps least and keeps its caches warm, so they share it for as long as none holds up the others. The actors for
- * queries all wake for the same news, so even apart they take no more threads than they need.
+ * Decides which of a loop's actors run apart, on threads of their own. One thread that takes a round through all its
+ * stages sleeps least and keeps its caches warm, so they share it for as long as none holds up the others.
  */
 final class Sharing {
     /** A turn that is longer than a round has made the others miss one. */
@@ -24,12 +22,7 @@ final class Sharing {
 
     private static final double ROOMY = 0.75;
 
-    /** A side thread's work all comes at one moment of the round, so results wait for about half of it. */
-    private static final double SIDE_FULL = 0.6;
-
-    private static final double SIDE_ROOMY = 0.4;
-
-    record Load(ActorRunner actor, double share) {}
+    private record Load(ActorRunner actor, double share) {}
 
     private final Workload loop;
     private final List<ActorRunner> actors;
@@ -61,8 +54,8 @@ final class Sharing {
                 .map(actor -> new Load(actor, shareOf(actor.workload, nowNanos)))
                 .sorted(Comparator.comparingDouble(Load::share))
                 .toList();
-        regroup(idlestFirst.stream().filter(each -> each.actor.isApart() && each.actor.self.isQueries()).toList());
-if (load <= FULL) { double spare = ROOMY - load;
+        if (load <= FULL) {
+            double spare = ROOMY - load;
             idlestFirst.stream()
                     .filter(each -> each.actor.isApart() && each.share < spare && isCalm(each.actor, nowNanos))
                     .findFirst()
@@ -76,37 +69,6 @@ if (load <= FULL) { double spare = ROOMY - load;
                 load -= busiest.share;
             }
         }
-    }
-
-    /** Scatters the actors of a side thread that is full, and brings those of threads with room together. */
-    static void regroup(List<Load> apart) {
-        Map<SideThread, List<Load>> byThread = new HashMap<>();
-        for (Load each : apart) {
-            SideThread thread = each.actor.wanted();
-            if (thread != null) {
-                byThread.computeIfAbsent(thread, first -> new ArrayList<>()).add(each);
-            }
-        }
-        List<List<Load>> groups = new ArrayList<>(byThread.values());
-        groups.sort(Comparator.comparingDouble(Sharing::sum));
-        SideThread gathering = null;
-        double gathered = 0;
-        for (List<Load> group : groups) {
-            if (sum(group) > SIDE_FULL) {
-                group.forEach(each -> each.actor.askForOwnThread());
-            } else {
-                boolean fits = gathering != null && gathered + sum(group) < SIDE_ROOMY;
-                gathering = fits ? gathering : group.get(0).actor.wanted();
-                gathered = sum(group) + (fits ? gathered : 0);
-                for (Load each : fits ? group : List.<Load>of()) {
-                    each.actor.askToMove(gathering);
-                }
-            }
-        }
-    }
-
-    private static double sum(List<Load> group) {
-        return group.stream().mapToDouble(Load::share).sum();
     }
 
     private static boolean isCalm(ActorRunner actor, long nowNanos) {
