@@ -54,6 +54,22 @@ class SlowWayTest {
         return subscriber;
     }
 
+    /** The late host's entries keep coming in before those at which their plans wait. */
+    @Test
+    void queriesInAllBoxesStayExactWhileOneHostIsSteadilyLate() {
+        Rig rig = new Rig(7, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        int middleE7 = Town.STEP_E7 * Town.STEPS / 2;
+        subscriber.watch("rider", Callers.nearest(middleE7, 12), false, 0);
+        subscriber.watch("area", Callers.square(middleE7 - 4 * Town.STEP_E7, middleE7 - 4 * Town.STEP_E7, 8), true, 0);
+        rig.world.network().lengthen("h0", Rig.GATEWAY, millis(100));
+
+        rig.world.runFor(millis(5000));
+
+        assertThat(subscriber.results).isGreaterThan(200);
+        assertThat(subscriber.behindMicros()).isLessThan(150_000);
+    }
+
     @Test
     void hostsThatAreUnevenlyLateCostAStreamLittleMoreProgress() {
         Rig rig = new Rig(7, OBJECTS).withTwins();
