@@ -17,6 +17,7 @@ import io.starling.cluster.maps.MapPlanner;
 import io.starling.cluster.memory.Fullness;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
+import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
@@ -145,6 +146,9 @@ final class Planner {
     private void planDuties(Reconfiguration.Builder change, CutNews news, Advice.Builder advice, long nowNanos) {
         roundNanos = nowNanos;
         pace.review(configuration, roll, news.getTimeOffsetMicros());
+        if (pace.lateness() == Lateness.MOST_HOSTS) {
+            membership.laggards().onOverload(nowNanos);
+        }
         fullness = memory.review(
                 configuration.members().stream().map(this::memoryOf).toList());
         Situation situation = situation(news, nowNanos);

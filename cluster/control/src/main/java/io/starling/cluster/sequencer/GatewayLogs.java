@@ -200,7 +200,9 @@ final class GatewayLogs {
             long roundNanos,
             long nowNanos) {
         compare(snapshot, roundNanos, nowNanos);
-        weigh(speakers, snapshot, nowNanos);
+        if (commit.getClear().getForgottenNanos() == 0) { // After a crash of all nodes, no gateway is to blame.
+            weigh(speakers, snapshot, nowNanos);
+        }
         boolean staleAnyway = speakers.leaveNothingFresh(clear);
         long settled = state.snapshot();
         for (NodeRecord member : state.configuration().gateways()) {

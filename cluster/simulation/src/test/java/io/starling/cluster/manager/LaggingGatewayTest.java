@@ -10,6 +10,8 @@ import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gateways whose thread for writes stalls again and again, while their timers and heartbeats are on time. */
 class LaggingGatewayTest {
@@ -64,6 +66,25 @@ class LaggingGatewayTest {
     }
 
     @Test
+    void noneIsUnlistedWhileMostHostsAreLate() {
+        cluster.place(60_000, 10);
+        List<String> victim = start(cluster).subList(0, 1);
+        cluster.world.network().tap((from, to, message) -> {
+            long snapshot = message.getMember().getHeartbeat().getHost().getSnapshot();
+            if (snapshot == 0) {
+                return message;
+            }
+            var changed = message.toBuilder();
+            changed.getMemberBuilder().getHeartbeatBuilder().getHostBuilder().setSnapshot(snapshot - 160_000);
+            return changed.build();
+        });
+
+        stall(cluster, victim, 12);
+
+        assertThat(unlisted(cluster.await(s -> true))).isEmpty();
+    }
+
+    @Test
     void theOthersTakeTheClientsOfOnlyOneInFive() {
         stall(cluster, start(cluster).subList(0, 2), 12);
 
@@ -79,6 +100,33 @@ class LaggingGatewayTest {
         stall(large, List.of(victim), 12);
 
         assertThat(unlisted(large.await(s -> true))).containsAll(before).contains(victim);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shortGapsInItsCpuMakeANodeSlowOnceTheGatewaysAvoidItsHost(boolean avoided) {
+        String victim = start(cluster).get(0);
+        boolean[] avoids = {avoided};
+        cluster.world.network().tap((from, to, message) -> {
+            if (!message.getMember().hasHeartbeat()) {
+                return message;
+            }
+            var changed = message.toBuilder();
+            var vitals = changed.getMemberBuilder().getHeartbeatBuilder().getVitalsBuilder();
+            if (from.node().equals(victim)) {
+                vitals.setLateNanos(millis(8));
+            } else if (avoids[0]) {
+                vitals.getGatewayBuilder().addSlowHosts("host 0 of " + victim);
+            }
+            return changed.build();
+        });
+        cluster.world.runFor(millis(5_000));
+        avoids[0] = false;
+
+        for (int second = 0; second < 20; second++) {
+            assertThat(unlisted(cluster.await(s -> true))).isEqualTo(avoided ? List.of(victim) : List.of());
+            cluster.world.runFor(millis(1_000));
+        }
     }
 
     /** Returns the gateways that neither lead nor take the writes. */

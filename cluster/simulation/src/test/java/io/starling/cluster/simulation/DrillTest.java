@@ -74,6 +74,15 @@ class DrillTest {
         assertCost(onEightCores(13), "cut:leader:host", 0, 500);
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "K100: a node that cannot even keep up with its packets is heard late, and all results wait for its word",
+            withExceptions = AssertionError.class)
+    void aNodeWithATenthOfItsCpuMakesNothingStale() {
+        assertCost(fiveNodes(), "slow:gateway", 0, 500);
+    }
+
     private static Drill onEightCores(int seed) {
         return new Drill(seed, new Layout(5, 5, 8), STANDS_FOR / 2);
     }

@@ -12,6 +12,8 @@ import io.starling.cluster.wire.Peer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the members that are silent, short of CPU or badly connected, by comparing each with the others. Subscribers have
@@ -37,6 +39,9 @@ final class Health {
     private final Roll roll;
     private final String leader;
     private final Map<Peer, Long> lateSinceNanos = new HashMap<>();
+    /** When most gateways last avoided a host of each node. */
+    private final Map<String, Long> shunnedNanos = new HashMap<>();
+
     private final Rests rests = new Rests();
 
     private long allowanceNanos;
@@ -48,7 +53,7 @@ final class Health {
         this.roll = roll;
         this.leader = leader;
         links = new Links(configuration, leader);
-        laggards = new Laggards(configuration);
+        laggards = new Laggards(configuration, nowNanos);
         // A node that leading makes slow has always been judged by an earlier leader: itself.
         configuration.members().stream()
                 .filter(member -> member.getHealth() == NodeRecord.Health.SLOW || member.getRestNanos() > 0)
@@ -73,6 +78,7 @@ final class Health {
                 .sorted()
                 .toArray();
         usualLateNanos = late.length == 0 ? 0 : late[(late.length - 1) / 2];
+        noteShunned(answering, nowNanos);
         links.survey(answering, PATIENCE_NANOS, nowNanos);
         lateSinceNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
         rests.forgetOld(nowNanos);
@@ -105,12 +111,35 @@ final class Health {
     }
 
     private boolean isLate(NodeRecord member, long nowNanos) {
-        if (!hasLateTimers(member, laggards.rests(member) ? SUSPECT_LATE_NANOS : LATE_NANOS)
+        if (!hasLateTimers(member, isSuspect(member) ? SUSPECT_LATE_NANOS : LATE_NANOS)
                 && !(leaderIsLate && Configuration.name(member).equals(leader))) {
             lateSinceNanos.remove(member.getPeer());
             return false;
         }
         return nowNanos - lateSinceNanos.computeIfAbsent(member.getPeer(), peer -> nowNanos) > PATIENCE_NANOS;
+    }
+
+    /** Whether it has lately done harm, as a gateway or as a host. */
+    private boolean isSuspect(NodeRecord member) {
+        return configuration.level() >= Level.SEVEN
+                && (laggards.rests(member) || shunnedNanos.containsKey(Configuration.name(member)));
+    }
+
+    /** Gateways soon try a host again, so it is remembered for as long as a verdict takes. */
+    private void noteShunned(List<Contact> answering, long nowNanos) {
+        shunnedNanos.values().removeIf(nanos -> nowNanos - nanos > PATIENCE_NANOS);
+        answering.stream()
+                .map(contact -> contact.beat().getVitals().getGateway())
+                .flatMap(gateway -> Stream.concat(
+                                gateway.getSlowHostsList().stream(), gateway.getUnreachableHostsList().stream())
+                        .map(host -> host.substring(host.lastIndexOf(' ') + 1)) // As in "host 0 of NODE".
+                        .distinct())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
+                .forEach((node, gateways) -> {
+                    if (2 * gateways > configuration.gateways().size()) {
+                        shunnedNanos.put(node, nowNanos);
+                    }
+                });
     }
 
     private boolean hasLateTimers(NodeRecord member, long leastNanos) {

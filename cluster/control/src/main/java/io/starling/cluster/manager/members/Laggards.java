@@ -1,5 +1,7 @@
 package io.starling.cluster.manager.members;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.starling.cluster.env.Level;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
@@ -14,12 +16,22 @@ public final class Laggards {
     /** The others must have room for the clients, so only a gateway in so many may be away for any reason. One always may. */
     private static final int ONE_IN = 4;
 
+    /** Gateways catch up one after another when an overload has ended. */
+    private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
+
     private final Configuration configuration;
     private final Rests rests = new Rests();
     private long surveyedNanos;
+    private long overloadedNanos;
 
-    Laggards(Configuration configuration) {
+    Laggards(Configuration configuration, long nowNanos) {
         this.configuration = configuration;
+        overloadedNanos = nowNanos - CATCH_UP_NANOS;
+    }
+
+    /** While the cluster is behind with its work, a gateway's clients would only start their queries again elsewhere. */
+    public void onOverload(long nowNanos) {
+        overloadedNanos = nowNanos;
     }
 
     void survey(CutNews news, long nowNanos) {
@@ -28,7 +40,7 @@ public final class Laggards {
         List<String> lagging = configuration.level() >= Level.SEVEN ? news.getLaggingList() : List.of();
         rests.forgetOld(nowNanos);
         for (NodeRecord node : configuration.membersAmong(lagging)) {
-            if (isAway(node) || hasRoom()) {
+            if (isAway(node) || (hasRoom() && nowNanos - overloadedNanos >= CATCH_UP_NANOS)) {
                 rests.impose(node.getPeer(), nowNanos);
             }
         }
