@@ -1,5 +1,14 @@
 package io.starling.client;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import io.starling.api.Bytes;
+import io.starling.api.Cursor;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.WriteRows;
 import static io.starling.client.ScriptedGateway.reply;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +71,47 @@ class SocketsTest {
         assertThat(ledger.applied)
                 .hasSize(100)
                 .allSatisfy((id, seqs) -> assertThat(seqs).isEqualTo(inOrder));
+    }
+
+    @Test
+    void callersOnSeveralThreadsEachGetTheirOwnRowsThrough() throws InterruptedException {
+        Set<String> received = ConcurrentHashMap.newKeySet();
+        first.packing = WriteRows.PACKING;
+        first.onWrite = (request, replies) -> {
+            Cursor in = new Cursor().open(Bytes.of(request.getPacked()));
+            var rows = new Sheet();
+            new RunReader(WriteRows.MOST_ROWS, 1 << 20).read(Legend.read(in, WriteRows.COLUMNS), in, rows);
+            for (int row = 0; row < rows.rows(); row++) {
+                received.add(WriteRows.text(rows, Columns.ID, row).toStringUtf8());
+            }
+            replies.onNext(WriteReply.newBuilder()
+                    .setNumber(request.getNumber())
+                    .setAllAppliedAt(1)
+                    .build());
+        };
+        var client = StarlingClient.connect(
+                ClientOptions.servers(first.address).pinned(true).maxPendingBytes(1 << 20));
+        List<Thread> callers = new ArrayList<>();
+        for (String fleet : List.of("ant", "bus", "car", "van")) {
+            callers.add(new Thread(() -> {
+                var writes = new WriteBuffer();
+                for (int object = 1; object <= 30_000; object++) {
+                    writes.update(fleet + object, 1, 0, 0);
+                    if (object % 600 == 0) {
+                        client.write(writes, results -> {});
+                        writes.clear();
+                    }
+                }
+            }));
+        }
+
+        callers.forEach(Thread::start);
+        for (Thread caller : callers) {
+            caller.join();
+        }
+        client.close();
+
+        assertThat(received.size()).isEqualTo(120_000);
     }
 
     /** Refuses some objects of a request, and loses some replies after applying the writes. */
