@@ -1,5 +1,6 @@
 package io.starling.model;
 
+import io.starling.api.Varints;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
@@ -11,6 +12,9 @@ public final class TagFields {
 
     /** The start in the high half, and the end in the low one. */
     private final long[] ranges = new long[Limits.TAGS];
+
+    private final long[] unsorted = new long[Limits.TAGS];
+    private final long[] heads = new long[Limits.TAGS];
 
     private int count;
     private int encodedBytes;
@@ -45,19 +49,55 @@ public final class TagFields {
         count = 0;
         encodedBytes = 0;
         withinLimits = true;
+        boolean ascii = Utf8.isAscii(bytes, from, to);
         int given = 0;
         for (field.open(bytes, from, to); field.next(); ) {
             if (field.number() != Tags.VALUES_FIELD_NUMBER || field.type() != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
                 throw new Cursor.Broken("its tags have a field that is no text, or that this server does not know");
             }
-            if (!Utf8.isValid(field.bytes(), field.start(), field.end())) {
+            if (!ascii && !Utf8.isValid(field.bytes(), field.start(), field.end())) {
                 throw new Cursor.Broken("a tag is not in UTF-8");
             }
             withinLimits &= ++given <= Limits.TAGS && field.value() >= 1 && field.value() <= Limits.TAG_BYTES;
             if (withinLimits) {
-                insert(field.start(), field.end());
+                unsorted[given - 1] = (long) field.start() << Integer.SIZE | field.end();
             }
         }
+        if (withinLimits && !(ascii && bytes.length - to >= Long.BYTES && sortByHeads(bytes, given))) {
+            for (int tag = 0; tag < given; tag++) {
+                insert((int) (unsorted[tag] >> Integer.SIZE), (int) unsorted[tag]);
+            }
+        }
+    }
+
+    /** Sorts tags in ASCII without a branch that depends on them. Returns false if two begin with the same eight bytes. */
+    private boolean sortByHeads(byte[] bytes, int given) {
+        int allBytes = 0;
+        for (int tag = 0; tag < given; tag++) {
+            int start = (int) (unsorted[tag] >> Integer.SIZE);
+            int length = (int) unsorted[tag] - start;
+            heads[tag] = Long.reverseBytes(Varints.word(bytes, start)) & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - length)));
+            allBytes += fieldBytes(length);
+        }
+        int allRanks = 0;
+        for (int tag = 0; tag < given; tag++) {
+            int rank = 0;
+            for (int other = 0; other < given; other++) {
+                rank += (int) ((heads[other] - heads[tag]) >>> (Long.SIZE - 1));
+            }
+            ranges[rank] = unsorted[tag];
+            allRanks += rank;
+        }
+        if (2 * allRanks != given * (given - 1)) {
+            return false;
+        }
+        count = given;
+        encodedBytes = allBytes;
+        return true;
+    }
+
+    private static int fieldBytes(int length) {
+        return length + (length < 128 ? 2 : 3);
     }
 
     private void insert(int from, int to) {
@@ -76,7 +116,7 @@ public final class TagFields {
         for (int later = count++; later > low; later--) {
             ranges[later] = ranges[later - 1];
         }
-        encodedBytes += to - from + (to - from < 128 ? 2 : 3);
+        encodedBytes += fieldBytes(to - from);
         ranges[low] = (long) from << Integer.SIZE | to;
     }
 }
