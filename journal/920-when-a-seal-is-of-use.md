@@ -34,7 +34,7 @@ Two details were needed. A gateway with writers now lets its agent speak after 1
 | 45 machines, 6M reports a second, with 36 and 58 cores stolen | 28 | 11 |
 | `mixed` 53525 at a third, with only the first case and an earlier form of the second | 14 | 7, all of silent gateways |
 
-Each is one run, on machines whose steal varied.
+Each is one run, on machines whose steal varied. On five nodes at the full load, each of six runs just before had 4 to 17 seals, and up to 870,000 writes failed in a warm-up. The four runs just after, which met no steal, had neither.
 
 ## What it costs, and what is left
 

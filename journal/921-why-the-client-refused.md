@@ -21,7 +21,9 @@ Each client logged its credit, the time to an answer, its windows and where it d
 | A gateway on probation gets a batch that would otherwise wait, if it has just served one. | Not measured |
 | A write that waits behind its object is given one answer's time more before it is dropped. | In the simulation of narrow links, a whole answer's time applied 24,000 writes where none applied 14,000. It also passed the limit of 2 s, so it is capped at half the credit. |
 | Writes are dropped by the run, and a dropped write's slot is one fetch from memory. | Not timed alone |
-| A call of 512 writes or more is encoded on its caller's thread. | In 63773 that takes 8% of the bench's samples off the write thread, which keeps about as much. On `rush` it saves nothing. |
+| A call of 512 writes or more is encoded on its caller's thread. | In 63773 at the full load, the write thread took 0.28 of a core in place of 0.55, and the client refused 0.34M writes in place of 2.6M. That is one run each, with the cheaper ledger of [922](922-what-a-report-pays.md) in the later one. On `rush` it saves nothing. |
+
+So the aim is not quite met: with the machine full, 63773 still had 1% refused. 53525 was not run again at the full load.
 
 ## What failed
 

@@ -1,19 +1,17 @@
 package io.starling.client;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import io.starling.api.Bytes;
-import io.starling.api.Cursor;
-import io.starling.api.rows.Sheet;
-import io.starling.api.rows.RunReader;
-import io.starling.api.rows.Legend;
-import io.starling.api.rows.Columns;
-import io.starling.api.rows.WriteRows;
 import static io.starling.client.ScriptedGateway.reply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.starling.api.Bytes;
+import io.starling.api.Cursor;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
@@ -24,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;

@@ -1,9 +1,9 @@
 package io.starling.model;
 
-import io.starling.api.Varints;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
+import io.starling.api.Varints;
 import io.starling.api.v1.Tags;
 
 /** Where the tags of one write lie in its bytes, sorted and without repeats. A fleet may have a set for each object. */
@@ -76,7 +76,8 @@ public final class TagFields {
         for (int tag = 0; tag < given; tag++) {
             int start = (int) (unsorted[tag] >> Integer.SIZE);
             int length = (int) unsorted[tag] - start;
-            heads[tag] = Long.reverseBytes(Varints.word(bytes, start)) & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - length)));
+            heads[tag] = Long.reverseBytes(Varints.word(bytes, start))
+                    & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - length)));
             allBytes += fieldBytes(length);
         }
         int allRanks = 0;
