@@ -9,9 +9,9 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
-/** Lends a region threads as a host does that has nothing else for them. Its sink must take results from all of them. */
+/** Lends a region threads as a pressed host does that has nothing else for them. Its sink must take results from all of them. */
 final class Helping implements Helpers {
-    private static final long NANOS_PER_THREAD = 1_500_000;
+    private static final long NANOS_PER_THREAD = 500_000;
 
     /** The CPU time of the other threads. */
     final LongAdder nanos = new LongAdder();

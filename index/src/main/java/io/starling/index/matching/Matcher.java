@@ -15,9 +15,8 @@ import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.selections.GridRoutes;
 import io.starling.index.store.Bits;
-import java.util.function.IntConsumer;
 
-/** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
+/** Moves each changed object in the grids that have it, and notes the {@link Scans} of its old and its new leaves. */
 public final class Matcher {
     private static final int BATCH = 256;
     private static final int OTHER_GRIDS = -1;
@@ -29,32 +28,22 @@ public final class Matcher {
     private final GridFrame frame;
     private final GridRoutes routes;
     private final ChangeLog log;
-    private final CoverScan scan;
+    private final Scans scans;
     private final Visits present;
     private final Visits ahead;
     private final Tracks tracks;
     private boolean heedsHeadings;
 
-    /** @param sieve thins out the areas' hits from some number on, while they are in the cache */
-    public Matcher(
-            RegionObjects fleet,
-            Cells cells,
-            GridRoutes routes,
-            Bits held,
-            Bits onlyFields,
-            Hits nearestHits,
-            Hits areaHits,
-            IntConsumer sieve,
-            PileVisits piles) {
+    public Matcher(RegionObjects fleet, Cells cells, GridRoutes routes, Bits held, Scans scans) {
         this.cells = cells;
         this.routes = routes;
-        sets = fleet.labels;
         this.held = held;
-        this.onlyFields = onlyFields;
+        this.scans = scans;
+        sets = fleet.labels;
+        onlyFields = scans.onlyFields;
         log = fleet.log;
         frame = GridFrame.of(fleet.box);
-        tracks = new Tracks(log);
-        scan = new CoverScan(cells, fleet, onlyFields, tracks, nearestHits, areaHits, sieve, piles);
+        tracks = scans.tracks;
         present = new Visits(cells);
         ahead = new Visits(cells);
     }
@@ -77,19 +66,18 @@ public final class Matcher {
             }
         }
         finishVisits();
-        scan.onSettled();
+        scans.complete();
     }
 
     private void finishVisits() {
         present.descend();
-        scan.scanPlaces(present);
+        scans.add(present, false);
         present.finish(log);
         if (ahead.size() > 0) {
             ahead.descend();
-            scan.scanTracks(ahead);
+            scans.add(ahead, true);
             ahead.finish(log);
         }
-        scan.sift();
     }
 
     private void route(int change) {

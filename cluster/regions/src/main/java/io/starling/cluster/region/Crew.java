@@ -24,9 +24,11 @@ final class Crew {
     /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work at least. */
     private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
 
-    /** A host that is busier than this takes a helper for less, too. */
-    private static final double PRESSED = 0.7;
+    /** A host whose shifts have taken more of the last few rounds than this takes a helper for less. */
+    private static final double PRESSED = 0.6;
 
+    private static final long PRESSED_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    private static final long PRESSED_NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
@@ -36,6 +38,10 @@ final class Crew {
     private final AtomicInteger working = new AtomicInteger();
     private final Queue<Results> spareResults;
     private final RecentShare helpersCpu = new RecentShare(CPU_MEMORY_NANOS);
+    private final RecentShare inShifts = new RecentShare(PRESSED_MEMORY_NANOS);
+    private long lastShiftNanos;
+
+    /** Whether time is short, so that a short turn counts for more than the cores that it takes. */
     private boolean pressed;
 
     /** A simulation's work takes no time, so it asks for threads whatever the work. Elsewhere this is 1. */
@@ -59,11 +65,7 @@ final class Crew {
         }
         spareResults = new ArrayBlockingQueue<>(hands.length);
         countedNanos = env.nanos();
-    }
-
-    /** Whether time is short, so that a short turn counts for more than the cores that it takes. */
-    private boolean isPressed() {
-        return env.busy() > PRESSED;
+        lastShiftNanos = countedNanos;
     }
 
     /**
@@ -94,7 +96,17 @@ final class Crew {
     }
 
     private int threadsWorth(long nanos, int most) {
-        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, nanos / NANOS_PER_THREAD + (pressed ? 1 : 0))));
+        long worth = nanos / (pressed ? PRESSED_NANOS_PER_THREAD : NANOS_PER_THREAD);
+        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, worth)));
+    }
+
+    private void onShiftEnded(long beganNanos) {
+        long now = env.nanos();
+        if (now > lastShiftNanos) {
+            inShifts.add((double) (now - beganNanos) / (double) (now - lastShiftNanos), now - lastShiftNanos);
+            lastShiftNanos = now;
+            pressed = inShifts.get() > PRESSED;
+        }
     }
 
     /** One thread's part in a shift. */
@@ -170,7 +182,6 @@ final class Crew {
         }
 
         int threads() {
-            pressed = isPressed();
             return threadsWorth(recentNanos, Math.min(hands.length, items.size()));
         }
 
@@ -179,6 +190,7 @@ final class Crew {
             if (items.isEmpty()) {
                 return;
             }
+            long beganNanos = env.nanos();
             leastThreads = env.threadsFor(0);
             int threads = threads();
             if (threads == 1) {
@@ -193,6 +205,7 @@ final class Crew {
             long workedNanos = collect(threads);
             recentNanos = Math.max(workedNanos, (recentNanos + workedNanos) / 2);
             items.clear();
+            onShiftEnded(beganNanos);
         }
 
         @Override

@@ -25,7 +25,7 @@ class CrewTest {
     private Crew.Shift<HostedRegion> shift;
     private int cores = 4;
     private long nanos;
-    private float busy;
+    private long idleNanos = 1_000_000_000;
     private long nanosPerRegion;
     private int threadsUsed;
 
@@ -36,11 +36,6 @@ class CrewTest {
             @Override
             public long nanos() {
                 return nanos;
-            }
-
-            @Override
-            public float busy() {
-                return busy;
             }
 
             @Override
@@ -86,10 +81,12 @@ class CrewTest {
     }
 
     @Test
-    void aBusyHostTakesAHelperForLessWork() {
-        busy = 0.8f;
-        assertThat(rounds(5, 200_000)).isEqualTo(1);
-        assertThat(rounds(2, 600_000)).isEqualTo(3);
+    void aHostWithoutIdleTimeSoonTakesHelpersForLessWork() {
+        assertThat(rounds(5, 300_000)).isEqualTo(1);
+        idleNanos = 0;
+        assertThat(rounds(30, 300_000)).isEqualTo(3);
+        idleNanos = 6_000_000;
+        assertThat(rounds(5, 300_000)).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -152,6 +149,7 @@ class CrewTest {
     private int rounds(int count, long eachRegionsNanos) {
         nanosPerRegion = eachRegionsNanos;
         for (int round = 0; round < count; round++) {
+            nanos += idleNanos;
             heard.clear();
             threadsUsed = 1;
             regions.forEach(shift::add);
