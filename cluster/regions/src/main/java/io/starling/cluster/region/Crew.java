@@ -21,14 +21,21 @@ import java.util.function.ToDoubleFunction;
  * the regions of a shift, and those that have none left may help with the queries of one that is still at work.
  */
 final class Crew {
-    /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work at least. */
-    private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
+    /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work. See journal 901. */
+    private static final long NANOS_PER_THREAD = TimeUnit.MILLISECONDS.toNanos(4);
 
-    /** A host whose shifts have taken more of the last few rounds than this takes a helper for less. */
-    private static final double PRESSED = 0.6;
+    /** As shifts come to fill the last few rounds, a short turn counts for more than its cores, and that falls to this. */
+    private static final long PRESSED_NANOS_PER_THREAD = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final long PRESSED_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-    private static final long PRESSED_NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(500);
+    // Shares of the time.
+    private static final double AT_EASE = 0.5;
+    private static final double PRESSED = 0.85;
+
+    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    /** The index counts its work at the prices of an idle machine. */
+    private static final int NANOS_PER_COUNTED = 2;
+
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
@@ -38,11 +45,9 @@ final class Crew {
     private final AtomicInteger working = new AtomicInteger();
     private final Queue<Results> spareResults;
     private final RecentShare helpersCpu = new RecentShare(CPU_MEMORY_NANOS);
-    private final RecentShare inShifts = new RecentShare(PRESSED_MEMORY_NANOS);
+    private final RecentShare inShifts = new RecentShare(RECENT_NANOS);
     private long lastShiftNanos;
-
-    /** Whether time is short, so that a short turn counts for more than the cores that it takes. */
-    private boolean pressed;
+    private long nanosPerThread = NANOS_PER_THREAD;
 
     /** A simulation's work takes no time, so it asks for threads whatever the work. Elsewhere this is 1. */
     private int leastThreads = 1;
@@ -96,8 +101,7 @@ final class Crew {
     }
 
     private int threadsWorth(long nanos, int most) {
-        long worth = nanos / (pressed ? PRESSED_NANOS_PER_THREAD : NANOS_PER_THREAD);
-        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, worth)));
+        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, nanos / nanosPerThread)));
     }
 
     private void onShiftEnded(long beganNanos) {
@@ -105,7 +109,8 @@ final class Crew {
         if (now > lastShiftNanos) {
             inShifts.add((double) (now - beganNanos) / (double) (now - lastShiftNanos), now - lastShiftNanos);
             lastShiftNanos = now;
-            pressed = inShifts.get() > PRESSED;
+            double pressure = Math.max(0, Math.min(1, (inShifts.get() - AT_EASE) / (PRESSED - AT_EASE)));
+            nanosPerThread = NANOS_PER_THREAD - (long) (pressure * (NANOS_PER_THREAD - PRESSED_NANOS_PER_THREAD));
         }
     }
 
@@ -123,7 +128,7 @@ final class Crew {
 
         @Override
         public int threadsFor(long nanos) {
-            return threadsWorth(nanos, 1 + hands.length - working.get());
+            return threadsWorth(NANOS_PER_COUNTED * nanos, 1 + hands.length - working.get());
         }
 
         @Override

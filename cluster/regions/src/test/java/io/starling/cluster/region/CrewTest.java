@@ -73,20 +73,20 @@ class CrewTest {
 
     @Test
     void helpersAreWokenOnlyWhileThereIsMuchWork() {
-        assertThat(rounds(5, 200_000)).isEqualTo(1);
-        assertThat(rounds(2, 600_000)).isEqualTo(2);
-        assertThat(rounds(2, 900_000)).isEqualTo(3);
+        assertThat(rounds(5, 1_200_000)).isEqualTo(1);
+        assertThat(rounds(2, 1_600_000)).isEqualTo(2);
+        assertThat(rounds(2, 2_400_000)).isEqualTo(3);
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         assertThat(rounds(10, 200_000)).isEqualTo(1);
     }
 
     @Test
     void aHostWithoutIdleTimeSoonTakesHelpersForLessWork() {
-        assertThat(rounds(5, 300_000)).isEqualTo(1);
+        assertThat(rounds(5, 600_000)).isEqualTo(1);
         idleNanos = 0;
-        assertThat(rounds(30, 300_000)).isEqualTo(3);
-        idleNanos = 6_000_000;
-        assertThat(rounds(5, 300_000)).isEqualTo(1);
+        assertThat(rounds(30, 600_000)).isEqualTo(3);
+        idleNanos = 12_000_000;
+        assertThat(rounds(5, 600_000)).isEqualTo(1);
     }
 
     @ParameterizedTest
