@@ -64,42 +64,26 @@ public final class CoverLists {
         return bounds[leaf * INTS + END];
     }
 
-    /** Brings into the cache where the lists of some leaves are. */
-    public void fetchBounds(int[] leaves, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += end(leaves[i]);
-        }
-        Prefetch.keep(sum);
-    }
-
-    /** Returns an array with room for the {@link #addLines lines} of so many lists. */
-    public static int[] roomForLines(int[] lines, int lists) {
-        return lines.length < FETCHED_LINES * lists ? new int[2 * FETCHED_LINES * lists] : lines;
-    }
-
-    /** Notes the first lines of a range of words, without a branch, and returns how many there are now. */
-    public static int addLines(int start, int end, int[] lines, int count) {
-        for (int line = 0; line < FETCHED_LINES; line++) {
-            lines[count + line] = start + line * Blocks.LONGS_PER_LINE;
-        }
-        int spare = FETCHED_LINES - linesOf(end - start);
-        return count + FETCHED_LINES - (spare & ~(spare >> 31));
-    }
-
-    public void fetchLines(int[] noted, int count) {
-        Prefetch.at(slab.words, noted, count);
-    }
-
     /** Brings the lists of some leaves into the cache. */
-    void fetch(int[] leaves, int count) {
-        fetchBounds(leaves, count);
-        lines = roomForLines(lines, count);
+    public void fetch(int[] leaves, int count) {
+        if (lines.length < FETCHED_LINES * count) {
+            lines = new int[2 * FETCHED_LINES * count];
+        }
+        int[] at = lines;
+        for (int i = 0; i < count; i++) {
+            at[i] = leaves[i] * INTS + END;
+        }
+        Prefetch.at(bounds, at, count);
         int size = 0;
         for (int i = 0; i < count; i++) {
-            size = addLines(start(leaves[i]), end(leaves[i]), lines, size);
+            int start = start(leaves[i]);
+            for (int line = 0; line < FETCHED_LINES; line++) {
+                at[size + line] = start + line * Blocks.LONGS_PER_LINE;
+            }
+            int spare = FETCHED_LINES - linesOf(end(leaves[i]) - start);
+            size += FETCHED_LINES - (spare & ~(spare >> 31));
         }
-        fetchLines(lines, size);
+        Prefetch.at(slab.words, at, size);
     }
 
     void growTo(int cells) {

@@ -88,31 +88,6 @@ public final class Listings {
         return endWalk(ticket, first);
     }
 
-    /** Adds a small listing to another thread's walk, and changes nothing else. Returns false if it is not small. */
-    public static boolean walkIfSmall(ZoneWalk other, Grid[] grids) {
-        int first = other.size();
-        other.allow(FEW_COVERS);
-        for (Grid grid : grids) {
-            other.walk(grid);
-        }
-        boolean small = !other.isOverfull();
-        other.truncate(small ? other.size() : first);
-        return small;
-    }
-
-    /** For how many such listings there is room. */
-    public int roomForSmallOnes() {
-        return (int) Math.min(Integer.MAX_VALUE, room.spareBytes(false) / (FEW_COVERS * CoverLists.COVER_BYTES));
-    }
-
-    /** Lists what such a walk has found. */
-    public void listAll(ZoneWalk other) {
-        for (int row = 0; row < other.size(); row++) {
-            coverCounts[other.ticket(row)]++;
-        }
-        other.listAll(cancelled);
-    }
-
     /** How many more covers a listing may have that has so many. */
     public int roomFor(int covers) {
         long asSmall = Math.min(FEW_COVERS - covers, room.spareBytes(false) / CoverLists.COVER_BYTES);

@@ -59,10 +59,6 @@ public final class ZoneWalk {
         return leaves[row];
     }
 
-    int ticket(int row) {
-        return Cover.ticket(rows[row * WORDS + SHAPE]);
-    }
-
     /** Whether every object in the leaf is inside the polygons. */
     public boolean isInside(int row) {
         return (rows[row * WORDS + FLAGS] & INSIDE) != 0;

@@ -5,128 +5,227 @@ import static io.starling.index.matching.Visits.FROM;
 import static io.starling.index.matching.Visits.HELD;
 import static io.starling.index.matching.Visits.TO;
 
+import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.CoverLists;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.labels.Thresholds;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Motion;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Bits;
-import io.starling.index.store.Packed;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
 
 /**
- * Compares visits with the covers in their leaves, and notes the hits. It changes nothing else, so each thread can have
- * one. No branch depends on a place: only the sign bits of the masks and differences here count. The loops over covers are
- * short, and end with {@code !=} so that the compiler does not unroll them.
+ * Compares each visit with the covers in its leaf, and notes the hits. No branch depends on a place: only the sign bits
+ * of the masks and differences here count. The loops over covers are short, and end with {@code !=} so that the compiler
+ * does not unroll them.
  */
-public final class CoverScan {
-    private static final int BATCH = 256;
+final class CoverScan {
+    /**
+     * A leaf is flooded by more visits in one settle than it has room for objects twice over, as when a whole pile
+     * changes its tags. Its nearest queries then search again, rather than judge every one.
+     */
+    private static final int FLOOD_VISITS = 2 * Cells.MOST_OBJECTS;
 
-    /** Thins out the hits from some number on, while they are in the cache. */
-    public interface Sieve {
-        void sift(Hits hits, int first, boolean ofAreas);
-    }
+    /** An object that is new to the grid counts for more. When a tag turns common, a few dozen replace every result. */
+    private static final int VISITS_PER_JOINER = 6;
 
-    private final Scans scans;
+    /** With no more nearest queries than this, a leaf's visits are not worth counting. */
+    private static final int FEW_WORDS = 32 * Cover.WORDS;
+
+    private final Cells cells;
     private final CoverLists covers;
+    private final PileVisits piles;
     private final ChangeLog log;
     private final LabelTable sets;
     private final Bits onlyFields;
+    private final Hits nearestHits;
+    private final Hits areaHits;
     private final Tracks tracks;
-    private final Sieve sieve;
+    private final IntConsumer sieve;
+
+    // By leaf, its visits in this settle; and the leaves that have any.
+    private int[] visitCounts = {};
+    private final IntArrayList counted = new IntArrayList();
+
+    // The visits that meet covers of areas, and of nearest queries.
+    private int[] areaVisits = {};
+    private int[] nearestVisits = {};
+    private int areaCount;
+    private int nearestCount;
+
+    /** The areas' hits before this one have been through the sieve. */
+    private int sifted;
 
     /** Where the lists of covers start whose queries have been flooded for lack of room. */
     private final IntOpenHashSet floodedLists = new IntOpenHashSet(0);
 
-    private int[] lines = {};
-
-    public CoverScan(Scans scans, CoverLists covers, LabelTable sets, Sieve sieve) {
-        this.scans = scans;
-        this.covers = covers;
-        this.sets = sets;
+    CoverScan(
+            Cells cells,
+            RegionObjects fleet,
+            Bits onlyFields,
+            Tracks tracks,
+            Hits nearestHits,
+            Hits areaHits,
+            IntConsumer sieve,
+            PileVisits piles) {
+        this.piles = piles;
+        this.cells = cells;
         this.sieve = sieve;
-        log = scans.log;
-        onlyFields = scans.onlyFields;
-        tracks = scans.tracks;
+        log = fleet.log;
+        sets = fleet.labels;
+        this.onlyFields = onlyFields;
+        this.tracks = tracks;
+        this.nearestHits = nearestHits;
+        this.areaHits = areaHits;
+        covers = cells.covers;
     }
 
-    /**
-     * Takes a range of all the {@link Scans}.
-     *
-     * @param threads among how many the room for hits is divided
-     */
-    public void run(int first, int end, Hits nearestHits, Hits areaHits, int threads) {
-        int passed = 0;
-        for (Scans.Kind kind : scans.kinds) {
-            Hits hits = kind.ofAreas ? areaHits : nearestHits;
-            int to = Math.min(end - passed, kind.size);
-            for (int from = Math.max(0, first - passed); from < to; from += BATCH) {
-                runBatch(kind, from, Math.min(to, from + BATCH), hits, hits.most / threads);
-            }
-            passed += kind.size;
-        }
-        if (!floodedLists.isEmpty()) {
-            floodedLists.clear();
-            floodedLists.trim();
-        }
-    }
-
-    private void runBatch(Scans.Kind kind, int from, int to, Hits hits, int mostHits) {
-        fetch(kind, from, to);
-        int sifted = hits.size();
-        for (int at = from; at < to; at++) {
-            int leaf = Packed.high(kind.visits[at]);
-            int subject = Packed.low(kind.visits[at]);
-            if (hits.size() >= mostHits) {
-                sieve.sift(hits, sifted, kind.ofAreas);
-                sifted = hits.size();
-                if (floodIfFull(start(kind, leaf), end(kind, leaf), hits, mostHits)) {
-                    continue;
-                }
-            }
-            if (kind.ahead) {
-                int heard = kind.ofAreas || (subject & HELD) != 0 ? subject : subject & ~FROM;
-                scanTracks(start(kind, leaf), end(kind, leaf), heard, hits);
-            } else if (kind.ofAreas) {
-                scanAreas(leaf, subject, hits);
-            } else {
-                scanNearest(leaf, subject, hits);
+    void scanPlaces(Visits visits) {
+        select(visits);
+        for (int i = 0; i < areaCount; i++) {
+            int leaf = visits.leaf(areaVisits[i]);
+            if (!areAreasFlooded(leaf)) {
+                scanAreas(leaf, visits.subject(areaVisits[i]));
             }
         }
-        sieve.sift(hits, sifted, kind.ofAreas);
-    }
-
-    private void fetch(Scans.Kind kind, int from, int to) {
-        lines = CoverLists.roomForLines(lines, to - from);
-        int count = 0;
-        for (int at = from; at < to; at++) {
-            int leaf = Packed.high(kind.visits[at]);
-            count = CoverLists.addLines(start(kind, leaf), end(kind, leaf), lines, count);
+        for (int i = 0; i < nearestCount; i++) {
+            int leaf = visits.leaf(nearestVisits[i]);
+            int subject = visits.subject(nearestVisits[i]);
+            if (isBusyPile(leaf) && !isCandidateMovingIn(subject)) {
+                piles.add(leaf, subject >>> FLAG_BITS, (subject & FROM) != 0);
+            } else if (!isFlooded(leaf, subject)) {
+                scanNearest(leaf, subject);
+            }
         }
-        covers.fetchLines(lines, count);
     }
 
-    private int start(Scans.Kind kind, int leaf) {
-        return kind.ofAreas ? covers.start(leaf) : covers.areasEnd(leaf);
+    void scanTracks(Visits visits) {
+        select(visits);
+        for (int i = 0; i < areaCount; i++) {
+            int leaf = visits.leaf(areaVisits[i]);
+            if (!areAreasFlooded(leaf)) {
+                scanTracks(covers.start(leaf), covers.areasEnd(leaf), visits.subject(areaVisits[i]), areaHits);
+            }
+        }
+        for (int i = 0; i < nearestCount; i++) {
+            int leaf = visits.leaf(nearestVisits[i]);
+            int subject = visits.subject(nearestVisits[i]);
+            if (isBusyPile(leaf) && isStill(subject)) {
+                piles.add(leaf, subject >>> FLAG_BITS, (subject & FROM) != 0);
+            } else if (!isFlooded(leaf, subject)) {
+                int heard = (subject & HELD) == 0 ? subject & ~FROM : subject;
+                scanTracks(covers.areasEnd(leaf), covers.end(leaf), heard, nearestHits);
+            }
+        }
     }
 
-    private int end(Scans.Kind kind, int leaf) {
-        return kind.ofAreas ? covers.areasEnd(leaf) : covers.end(leaf);
+    void sift() {
+        sieve.accept(sifted);
+        sifted = areaHits.size();
+    }
+
+    void onSettled() {
+        sifted = 0;
+        floodedLists.clear();
+        floodedLists.trim();
+        while (!counted.isEmpty()) {
+            visitCounts[counted.popInt()] = 0;
+        }
+    }
+
+    /** A nearest query need not hear that a stranger has left. */
+    private void select(Visits visits) {
+        covers.fetch(visits.leaves(), visits.size());
+        if (areaVisits.length <= visits.size()) {
+            areaVisits = new int[2 * visits.size() + 1];
+            nearestVisits = new int[areaVisits.length];
+        }
+        int areas = 0;
+        int nearest = 0;
+        for (int visit = 0; visit < visits.size(); visit++) {
+            int leaf = visits.leaf(visit);
+            areaVisits[areas] = visit;
+            areas += (covers.start(leaf) - covers.areasEnd(leaf)) >>> 31;
+            nearestVisits[nearest] = visit;
+            nearest += ((covers.areasEnd(leaf) - covers.end(leaf)) & -(visits.subject(visit) & (TO | HELD))) >>> 31;
+        }
+        areaCount = areas;
+        nearestCount = nearest;
+    }
+
+    private boolean isBusyPile(int leaf) {
+        return cells.isPile(leaf) && covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS;
+    }
+
+    /** The visit to its old leaf may have left the hit to this one. */
+    private boolean isCandidateMovingIn(int subject) {
+        return (subject & (HELD | FROM)) == HELD && regridded(subject >>> FLAG_BITS) == 0;
+    }
+
+    /** Returns 1 if new labels may have taken the object to other grids, or else 0. */
+    private int regridded(int change) {
+        return log.relabeled(change) - onlyFields.count(change);
+    }
+
+    private boolean isStill(int subject) {
+        int change = subject >>> FLAG_BITS;
+        return Motion.projectedClass((subject & FROM) != 0 ? log.oldMotion(change) : log.motion(change)) == 0;
+    }
+
+    private boolean isFlooded(int leaf, int subject) {
+        return (covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS && countVisit(leaf, subject) > FLOOD_VISITS)
+                || floodIfFull(covers.areasEnd(leaf), covers.end(leaf), nearestHits);
+    }
+
+    private boolean areAreasFlooded(int leaf) {
+        if (areaHits.size() < areaHits.most) {
+            return false;
+        }
+        sift();
+        return floodIfFull(covers.start(leaf), covers.areasEnd(leaf), areaHits);
     }
 
     /** Leaves with few queries get twice the room, so that a crowd elsewhere seldom puts those off. */
-    private boolean floodIfFull(int start, int end, Hits hits, int mostHits) {
-        if (hits.size() < (end - start > Scans.FEW_WORDS ? mostHits : 2 * mostHits)) {
+    private boolean floodIfFull(int start, int end, Hits hits) {
+        if (hits.size() < (end - start > FEW_WORDS ? hits.most : 2 * hits.most)) {
             return false;
         }
         if (floodedLists.add(start)) {
-            hits.floodAll(covers.words(), start, end);
+            flood(start, end, hits);
         }
         return true;
     }
 
+    private void flood(int start, int end, Hits hits) {
+        for (int at = start; at < end; at += Cover.WORDS) {
+            hits.flood(Cover.ticket(covers.words()[at + 1]));
+        }
+    }
+
+    /** Returns the leaf's count with it. */
+    private int countVisit(int leaf, int subject) {
+        if (leaf >= visitCounts.length) {
+            visitCounts = Arrays.copyOf(visitCounts, leaf + leaf / 2 + 1);
+        }
+        int before = visitCounts[leaf];
+        boolean joins = (subject & FROM) == 0 && regridded(subject >>> FLAG_BITS) != 0;
+        visitCounts[leaf] += joins ? VISITS_PER_JOINER : 1;
+        if (before == 0) {
+            counted.add(leaf);
+        }
+        if (before <= FLOOD_VISITS && visitCounts[leaf] > FLOOD_VISITS) {
+            flood(covers.areasEnd(leaf), covers.end(leaf), nearestHits);
+        }
+        return visitCounts[leaf];
+    }
+
     /** A place matters unless the other one is in the core. The visit to that one's leaf then has the hit, if any. */
-    private void scanAreas(int leaf, int subject, Hits areaHits) {
+    private void scanAreas(int leaf, int subject) {
         int change = subject >>> FLAG_BITS;
         long from = Cover.point(log.oldPlace(change));
         long to = Cover.point(log.place(change));
@@ -160,13 +259,13 @@ public final class CoverScan {
     }
 
     /** The old place matters unless the new one is in the core, so that few moves hit a query twice. */
-    private void scanNearest(int leaf, int subject, Hits nearestHits) {
+    private void scanNearest(int leaf, int subject) {
         int change = subject >>> FLAG_BITS;
         long from = Cover.point(log.oldPlace(change));
         long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM) & -(subject & HELD);
         long hasTo = -(subject & TO);
-        long sameGrids = scans.regridded(change) - 1L;
+        long sameGrids = regridded(change) - 1L;
         long[] words = covers.words();
         int end = covers.end(leaf);
         long[] found = nearestHits.reserve(end - covers.areasEnd(leaf));

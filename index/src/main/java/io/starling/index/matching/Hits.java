@@ -1,6 +1,5 @@
 package io.starling.index.matching;
 
-import io.starling.index.cells.Cover;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
@@ -47,16 +46,8 @@ public final class Hits {
 
     /** @param roomBytes what all the queries of the node may take */
     public Hits(Tickets tickets, long roomBytes) {
-        this((int) Math.max(LEAST_MOST, Math.min(GREATEST_MOST, roomBytes / ROOM_BYTES_PER_HIT)), tickets);
-    }
-
-    private Hits(int most, Tickets tickets) {
-        this.most = most;
+        most = (int) Math.max(LEAST_MOST, Math.min(GREATEST_MOST, roomBytes / ROOM_BYTES_PER_HIT));
         this.tickets = tickets;
-    }
-
-    public Hits newLike() {
-        return new Hits(most, tickets);
     }
 
     public int size() {
@@ -174,21 +165,6 @@ public final class Hits {
     public void flood(int ticket) {
         if (flooded.add(ticket)) {
             floodedTickets.add(ticket);
-        }
-    }
-
-    /** Takes what another thread has found, and empties that. Neither is chained yet. */
-    public void takeAll(Hits other) {
-        System.arraycopy(other.hits, 0, reserve(other.size), size, other.size);
-        size += other.size;
-        other.floodedTickets.forEach(this::flood);
-        other.clear();
-    }
-
-    /** Floods the queries of a range of covers. */
-    void floodAll(long[] covers, int start, int end) {
-        for (int at = start; at < end; at += Cover.WORDS) {
-            flood(Cover.ticket(covers[at + 1]));
         }
     }
 

@@ -15,8 +15,9 @@ import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.selections.GridRoutes;
 import io.starling.index.store.Bits;
+import java.util.function.IntConsumer;
 
-/** Moves each changed object in the grids that have it, and notes the {@link Scans} of its old and its new leaves. */
+/** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
 public final class Matcher {
     private static final int BATCH = 256;
     private static final int OTHER_GRIDS = -1;
@@ -28,22 +29,32 @@ public final class Matcher {
     private final GridFrame frame;
     private final GridRoutes routes;
     private final ChangeLog log;
-    private final Scans scans;
+    private final CoverScan scan;
     private final Visits present;
     private final Visits ahead;
     private final Tracks tracks;
     private boolean heedsHeadings;
 
-    public Matcher(RegionObjects fleet, Cells cells, GridRoutes routes, Bits held, Scans scans) {
+    /** @param sieve thins out the areas' hits from some number on, while they are in the cache */
+    public Matcher(
+            RegionObjects fleet,
+            Cells cells,
+            GridRoutes routes,
+            Bits held,
+            Bits onlyFields,
+            Hits nearestHits,
+            Hits areaHits,
+            IntConsumer sieve,
+            PileVisits piles) {
         this.cells = cells;
         this.routes = routes;
-        this.held = held;
-        this.scans = scans;
         sets = fleet.labels;
-        onlyFields = scans.onlyFields;
+        this.held = held;
+        this.onlyFields = onlyFields;
         log = fleet.log;
         frame = GridFrame.of(fleet.box);
-        tracks = scans.tracks;
+        tracks = new Tracks(log);
+        scan = new CoverScan(cells, fleet, onlyFields, tracks, nearestHits, areaHits, sieve, piles);
         present = new Visits(cells);
         ahead = new Visits(cells);
     }
@@ -66,18 +77,19 @@ public final class Matcher {
             }
         }
         finishVisits();
-        scans.complete();
+        scan.onSettled();
     }
 
     private void finishVisits() {
         present.descend();
-        scans.add(present, false);
+        scan.scanPlaces(present);
         present.finish(log);
         if (ahead.size() > 0) {
             ahead.descend();
-            scans.add(ahead, true);
+            scan.scanTracks(ahead);
             ahead.finish(log);
         }
+        scan.sift();
     }
 
     private void route(int change) {

@@ -1,17 +1,10 @@
 package io.starling.index.queries;
 
-import io.starling.index.cells.Listings;
-import io.starling.index.cells.ZoneWalk;
-import io.starling.model.geo.Effort;
-import java.util.ArrayList;
-import java.util.List;
-import io.starling.index.matching.CoverScan;
-import io.starling.index.matching.Hits;
 import io.starling.index.results.PartialSink;
 import java.util.function.Consumer;
 
 /**
- * What one thread needs to find the hits of queries, and to give them their turns and their first results. It changes only the query at hand and its
+ * What one thread needs to give queries their turns and their first results. It changes only the query at hand and its
  * row, and leaves all else to its {@link Errands}. So several desks can work in one region at once.
  */
 final class Desk {
@@ -20,16 +13,6 @@ final class Desk {
     final Turns turns;
     final NearestStart nearest;
     final AreaSearch areaSearch;
-    final RangeSieve ranges;
-    final CoverScan scan;
-
-    // What its scans have found beside other desks.
-    final Hits nearestHits;
-    final Hits areaHits;
-
-    // The leaves that it has found for listings beside other desks, and the queries that had too many.
-    final ZoneWalk listing;
-    final List<RegionQuery> tooWide = new ArrayList<>(0);
 
     private final CatchUp catchUp;
 
@@ -42,24 +25,6 @@ final class Desk {
         nearest = new NearestStart(settlement, errands, search);
         areaSearch = new AreaSearch(settlement, plans, errands, areas);
         catchUp = new CatchUp(settlement, areaSearch, areas);
-        ranges = new RangeSieve(settlement, plans, errands);
-        var areaSieve = new AreaSieve(settlement, plans.tickets);
-        scan = new CoverScan(plans.scans, plans.cells.covers, settlement.fleet.labels, (hits, first, ofAreas) -> {
-            ranges.sift(hits, first);
-            if (ofAreas) {
-                areaSieve.sift(hits, first);
-            }
-        });
-        nearestHits = plans.nearestHits.newLike();
-        areaHits = plans.areaHits.newLike();
-        listing = new ZoneWalk(plans.cells, new Effort());
-    }
-
-    void findLeaves(RegionQuery query) {
-        query.describe(listing.zone);
-        if (!Listings.walkIfSmall(listing, query.plan)) {
-            tooWide.add(query);
-        }
     }
 
     /** Finds and writes the first result of a query that has its plan, and notes what came of it. */

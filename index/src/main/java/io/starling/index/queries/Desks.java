@@ -7,13 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** A region's own {@link Desk}, and those of the helpers that share its listings, its scans, its turns or its first results when they are many. */
+/** A region's own {@link Desk}, and those of the helpers that share its turns or its first results when they are many. */
 final class Desks {
     // About what a turn takes with its encoding, beyond its hits.
     private static final int TURN_NANOS = 300;
-
-    private static final int LISTING_NANOS = 1_200;
-    private static final int MOST_LISTED_TOGETHER = 4096;
 
     /** Each thread gets about so many jobs, so that all end together. */
     private static final int JOBS_PER_THREAD = 8;
@@ -34,43 +31,6 @@ final class Desks {
         this.own = own;
         this.newDesk = newDesk;
         all.add(own);
-    }
-
-    /** Brings the cells to the snapshot, and finds the queries that changes have hit. */
-    void match(QueryGrids plans, PartialSink sink, Helpers helpers) {
-        for (int left = plans.tidy(); left > 1; left -= MOST_LISTED_TOGETHER) {
-            listTogether(plans, helpers.threadsFor((long) LISTING_NANOS * left), sink, helpers);
-        }
-        plans.beginMatching();
-        int count = plans.scans.size();
-        int threads = count < 2 ? 1 : Math.min(count, helpers.threadsFor(plans.scans.nanos()));
-        if (threads == 1) {
-            own.scan.run(0, count, plans.nearestHits, plans.areaHits, 1);
-        } else {
-            share(count, threads, sink, helpers, (desk, from, to, results) -> {
-                desk.scan.run(from, to, desk.nearestHits, desk.areaHits, threads);
-            });
-            for (Desk desk : all) {
-                plans.nearestHits.takeAll(desk.nearestHits);
-                plans.areaHits.takeAll(desk.areaHits);
-            }
-        }
-        plans.endMatching(own.ranges);
-    }
-
-    private void listTogether(QueryGrids plans, int threads, PartialSink sink, Helpers helpers) {
-        List<RegionQuery> queries = threads == 1 ? List.of() : plans.takeUnlisted(MOST_LISTED_TOGETHER);
-        if (queries.isEmpty()) {
-            return;
-        }
-        share(queries.size(), threads, sink, helpers, (desk, from, to, results) -> {
-            queries.subList(from, to).forEach(desk::findLeaves);
-        });
-        all.forEach(desk -> plans.listAll(desk.listing));
-        for (Desk desk : all) {
-            desk.tooWide.forEach(plans::list);
-            desk.tooWide.clear();
-        }
     }
 
     /** Gives each query that changes have hit its turn. */

@@ -60,15 +60,6 @@ final class Errands {
         }
     }
 
-    /** Takes one in many such hits, before the query's turn. */
-    void lookInto(int row, int set) {
-        if (settlement.isShared()) {
-            deferred.add(() -> plans.lookInto(row, set));
-        } else {
-            plans.lookInto(row, set);
-        }
-    }
-
     /** Notes such objects that a search has read. Returns whether the query can now have a better plan. */
     boolean onMismatches(RegionQuery query, int set, int amount) {
         Grid[] plan = query.plan;

@@ -1,9 +1,5 @@
 package io.starling.index.queries;
 
-import io.starling.index.cells.ZoneWalk;
-import java.util.ArrayList;
-import java.util.List;
-import io.starling.index.matching.Scans;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.Listings;
@@ -46,8 +42,6 @@ final class QueryGrids {
     final Hits nearestHits;
     final Hits areaHits;
     final Alarms alarms;
-    final Scans scans;
-    final RangeBounds ranges;
 
     private final Settlement settlement;
     private final QueryTable table;
@@ -57,6 +51,7 @@ final class QueryGrids {
     private final Grids grids;
     private final GridChooser chooser;
     private final Matcher matcher;
+    private final RangeSieve ranges;
     private final PileSieve piles;
     private final LabelFetcher labelFetcher;
     private final Consumer<RegionQuery> refuse;
@@ -71,7 +66,7 @@ final class QueryGrids {
     /** Those of them that are so for more than their ranges. */
     private int testingTags;
 
-    private boolean newPeriod;
+    private int siftedNearest;
     private int mismatches;
     private boolean wasteful;
 
@@ -103,11 +98,17 @@ final class QueryGrids {
         grids = new Grids(fleet, cells, reshaper, tree, routes, room);
         chooser = new GridChooser(fleet, tree, grids);
         waste = new WasteAccounts(fleet, tree, grids);
+        AreaSieve sieve = new AreaSieve(settlement, tickets);
         labelFetcher = new LabelFetcher(fleet.labels);
         piles = new PileSieve(settlement, cells.covers, tickets);
-        ranges = new RangeBounds(fleet.labels);
-        scans = new Scans(cells, fleet.log, settlement.onlyFields, nearestHits, piles);
-        matcher = new Matcher(fleet, cells, routes, settlement.held, scans);
+        ranges = new RangeSieve(settlement, this);
+        IntConsumer sift = first -> {
+            siftNearest();
+            ranges.sift(areaHits, first);
+            sieve.sift(areaHits, first);
+        };
+        matcher = new Matcher(
+                fleet, cells, routes, settlement.held, settlement.onlyFields, nearestHits, areaHits, sift, piles);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -132,44 +133,15 @@ final class QueryGrids {
         return query.listedMeters == RegionQuery.UNLISTED ? 0 : listings.bytesOf(query.ticket);
     }
 
-    /** The first step of matching. It returns how many queries may have to be listed. */
-    int tidy() {
-        newPeriod = waste.onSnapshot(settlement.snapshot);
+    /** Brings the cells to the snapshot, and finds the hits. */
+    void matchChanges() {
+        boolean newPeriod = waste.onSnapshot(settlement.snapshot);
         grids.keepToShare(newPeriod, this::evictFrom);
         listings.takeIncomplete(ticket -> relist(table.at(tickets.row(ticket))));
         listings.sweep(settlement.snapshot);
-        return unlisted.size();
-    }
-
-    /** Gives tickets to so many of those at most, and as far as there is room for a small listing each. */
-    List<RegionQuery> takeUnlisted(int most) {
-        List<RegionQuery> taken = new ArrayList<>();
-        for (int room = Math.min(most, listings.roomForSmallOnes()); taken.size() < room && !unlisted.isEmpty(); ) {
-            RegionQuery query = table.find(unlisted.popInt());
-            if (query != null && giveTicket(query)) {
-                taken.add(query);
-            }
-        }
-        return taken;
-    }
-
-    /** Lists those that were taken, and whose leaves a desk has found. */
-    void listAll(ZoneWalk walk) {
-        listings.listAll(walk);
-    }
-
-    /** It has its ticket. */
-    void list(RegionQuery query) {
-        if (!listings.list(query.ticket, query.plan)) {
-            refuse.accept(query);
-        }
-    }
-
-    /** Lists the rest, brings the cells to the snapshot, and notes the {@link #scans}. */
-    void beginMatching() {
         for (int i = 0; i < unlisted.size(); i++) {
             RegionQuery query = table.find(unlisted.getInt(i));
-            if (query != null && giveTicket(query)) {
+            if (query != null && query.live && query.listedMeters == RegionQuery.UNLISTED) {
                 list(query);
             }
         }
@@ -177,17 +149,10 @@ final class QueryGrids {
         listings.flush();
         if (!grids.isEmpty()) {
             tickets.fetchFor(2 * settlement.fleet.log.size());
+            siftedNearest = 0;
             matcher.matchChanges(table.byRoad > 0);
-        }
-    }
-
-    /** It comes after the scans, and adds the other hits. */
-    void endMatching(RangeSieve sieve) {
-        scans.clear();
-        if (!grids.isEmpty()) {
-            int first = nearestHits.size();
             piles.sift(nearestHits);
-            sieve.sift(nearestHits, first);
+            siftNearest();
             reshaper.reshape();
             if (areInexact() && settlement.fleet.labels.areManySets()) {
                 settlement.fleet.log.fetchTags(labelFetcher);
@@ -211,6 +176,12 @@ final class QueryGrids {
         }
     }
 
+    /** It comes after each batch of changes, while their values are in the cache. */
+    private void siftNearest() {
+        ranges.sift(nearestHits, siftedNearest);
+        siftedNearest = nearestHits.size();
+    }
+
     /** Gives the query the best plan that there is now. Returns false, and leaves it as it is, if that is not filled yet. */
     boolean replan(RegionQuery query) {
         Grid[] plan = chooser.plan(query.filter, query.aheadSeconds, query.plan, settlement.snapshot);
@@ -229,12 +200,19 @@ final class QueryGrids {
 
     /** Notes a hit by an object that fails the query's filter. */
     void onMismatch(int row, int set) {
-        if (set != LabelTable.ABSENT && ++mismatches % MISMATCHES_PER_LOOK == 0) {
+        if (set != LabelTable.ABSENT && isTimeToLook(1)) {
             lookInto(row, set);
         }
     }
 
+    /** Counts one such hit, or none. */
+    boolean isTimeToLook(int hits) {
+        mismatches += hits;
+        return mismatches == MISMATCHES_PER_LOOK;
+    }
+
     void lookInto(int row, int set) {
+        mismatches = 0;
         if (set != LabelTable.ABSENT) {
             RegionQuery query = table.at(row);
             waste.onMismatches(query.plan, query.filter, set, MISMATCHES_PER_LOOK * WASTE_PER_HIT);
@@ -308,11 +286,7 @@ final class QueryGrids {
         setPlan(query, RegionQuery.NO_PLAN, true);
     }
 
-    /** Returns false if it is not live, or has one. */
-    private boolean giveTicket(RegionQuery query) {
-        if (!query.live || query.listedMeters != RegionQuery.UNLISTED) {
-            return false;
-        }
+    private void list(RegionQuery query) {
         int ticket = listings.newTicket();
         query.ticket = ticket;
         query.listedPlace = query instanceof NearestQuery ? table.ranking.centre(query.row) : query.place();
@@ -321,7 +295,9 @@ final class QueryGrids {
         if (query.filter.hasRanges) {
             ranges.add(ticket, query.filter, !query.testsTags);
         }
-        return true;
+        if (!listings.list(ticket, query.plan)) {
+            refuse.accept(query);
+        }
     }
 
     private void setPlan(RegionQuery query, Grid[] plan, boolean exact) {

@@ -179,7 +179,7 @@ public final class RegionQueries {
     /** Live queries may spend the first budget on searching again, and those that wait may spend the second. */
     public void settle(long snapshot, long upkeepNanos, long startingNanos, PartialSink sink, Helpers helpers) {
         settlement.begin(snapshot);
-        desks.match(plans, sink, helpers);
+        plans.matchChanges();
         settlement.budget.renew(upkeepNanos);
         desks.takeTurns(plans, sink, helpers);
         plans.improveSome();
