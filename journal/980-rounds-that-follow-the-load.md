@@ -32,6 +32,11 @@ The first row's run had failed writes in its warm-up, and flatters the gain. Thr
 
 The light load misses its target of one core by far. A third as many rounds saved only a quarter of their thread's time, since code that runs once a round is still not optimized after 45 s. The compiler took 0.65 of the 2.7 cores.
 
+## The shared thread
+
+Longer rounds and a cheaper ledger let the ledger fit on the shared thread again, which was then 65 to 72% busy. Three such runs at the full load had a p99 of 56, 61 and 108 ms, two of them under a profiler.
+One in which the ledger stayed apart had 44, for at most half a core more. So an actor now leaves that thread at 62%, not 85%.
+
 ## What it showed about full links
 
 `ShortageTest` caps the links at the load's need over 0.8. At its hundredth of the load, a third of that need was the rounds' own bytes, which shrink when cuts are late. So the test had far more room than it said.

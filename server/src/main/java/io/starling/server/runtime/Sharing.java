@@ -17,10 +17,10 @@ final class Sharing {
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Rounds come at an even pace, so little queues even on a thread that is this busy. A busy thread is also seldom woken. */
-    private static final double FULL = 0.85;
+    /** On a busier thread, a round's last stage meets the next one's first, and a hiccup takes long to make up. See journal 980. */
+    private static final double FULL = 0.62;
 
-    private static final double ROOMY = 0.75;
+    private static final double ROOMY = 0.55;
 
     private record Load(ActorRunner actor, double share) {}
 
