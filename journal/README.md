@@ -25,7 +25,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Freshness | [Without clocks](02-freshness-without-clocks.md), [time in sockets](120-time-in-sockets.md), [tickets for failed writes](bugs/bug-late-3-unheard-refusals.md), [checking every failed write](390-every-refused-write-is-checked.md), [one owner for each limit](711-one-owner-for-each-limit.md), pongs that wait for [sources](410-pongs-wait-for-sources.md) and [retries](462-pongs-wait-for-retries.md), [stamps](327-stamps.md), [sources](330-sources-with-watermarks.md) |
 | Consensus and members | [A Raft of our own](110-a-raft-of-our-own.md), [quick elections](111-electing-in-100-ms.md), [a voter's states](336-four-states-of-a-voter.md), [founding](335-founding-on-the-operators-word.md), [a lone cluster stays alone](735-a-lone-cluster-stays-alone.md), [absent machines and zones](310-absent-machines-and-zones.md), [roles and health](263-roles-health-and-links.md), [readiness](311-readiness.md) |
 | The index | [Incremental upkeep](20-incremental-upkeep.md), [grids for selections](200-grids-for-selections.md), [flat arrays](201-flat-arrays-in-the-index.md), [polygons](202-polygons-of-any-shape.md), [speed classes](203-speed-classes-again.md) |
-| Regions and queries | [Twins](220-twins-and-one-reconciler.md), [bounded feeds](221-feeds-bounded-in-bytes.md), [a late host](212-one-test-for-a-late-host.md), [how far to reach](213-how-far-to-reach.md), [feeds from the own zone](261-feeds-from-the-own-zone.md), [many queries at one snapshot](561-many-queries-at-one-snapshot.md) |
+| Regions and queries | [Twins](220-twins-and-one-reconciler.md), [bounded feeds](221-feeds-bounded-in-bytes.md), [a late host](212-one-test-for-a-late-host.md), [how far to reach](213-how-far-to-reach.md), [feeds from the own zone](261-feeds-from-the-own-zone.md), [many queries at one snapshot](561-many-queries-at-one-snapshot.md), [restarts in an overload](910-restarts-that-fed-an-overload.md), [late hosts and readers](911-what-a-late-host-or-reader-costs-a-gateway.md), [the budgets of watches](912-why-watches-still-miss-their-budgets.md) |
 | Threads and the port | [Rounds](241-rounds-on-a-fixed-beat.md), [one thread for a round](242-one-thread-for-a-round.md), [any node behind a balancer](122-any-node-behind-a-balancer.md), [who pays for buffers](253-who-pays-for-buffers.md), [where the wait goes](500-where-the-wait-goes.md), [pauses and the heap](501-pauses-and-the-heap.md), [the cores of a round](600-the-cores-of-a-round.md), [pauses at one moment](601-pauses-at-the-same-moment.md), [rounds that follow the load](980-rounds-that-follow-the-load.md), [cold code and withheld cores](981-cold-code-and-withheld-cores.md) |
 | Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) and [topics that grow](730-ingest-stops-when-a-topic-grows.md), [how it notices](740-ingest-asks-all-brokers-and-checks-all-keys.md), [what it reads first](820-ingest-reads-all-keys-until-the-word.md), [the client's files](731-the-clients-files-depend-one-way.md) |
 | Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md), [checking events](640-one-check-of-events.md), [a second reading](650-a-second-reading-of-changed-tests.md), [no test hangs on a seed](705-no-test-hangs-on-a-seed.md), [rolling from the real release](706-rolling-from-the-real-release.md), [a module for each stage](760-a-module-for-each-stage.md) |
