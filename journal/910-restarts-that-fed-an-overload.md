@@ -42,7 +42,7 @@ The price: a gateway that dies while the hosts are late is left after 600 ms, an
 
 ## What was not the cause
 
-**Rescues.** A trial build never left a host that was merely late. At the full load, `shortage` was 19% stale with it, against 5 to 29% in five runs with rescues. So the rule stays, and [a resume became cheaper](../docs/queries.md).
+**Rescues.** A trial build never left a host that was merely late. At the full load, `shortage` was 19% stale with it, against 5 to 29% in five runs with rescues. So the rule stays, and a resume became cheaper (e36d2748).
 
 A gateway still cannot tell a host that is late by its queries from one whose machine is slow, and only the second gains by a rescue. Time does not tell them apart, but the host's count of its work would. It could go into each frame. That was not built, since removing all such rescues showed no gain.
 

@@ -30,7 +30,7 @@ With hosts on time, the real `mixed` 63772 showed no gain beyond the noise. The 
 
 ## What lost
 
-Plans with several parts take half of a gateway's time in 63772, and 60% in 53525. Both trials ran those on three nodes and 12 cores, one pair each. The figure is the gateway's time over the ledger's, which cancels the machine's drift.
+Plans with several parts take half of a gateway's time in 63772, and over half in 53525. Both trials ran those on three nodes and 12 cores, one pair each. The figure is the gateway's time over the ledger's, which cancels the machine's drift.
 
 | Trial | Without | With | Why |
 |---|---|---|---|
