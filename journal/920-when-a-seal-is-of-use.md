@@ -25,6 +25,8 @@
 - **Every space that has writers is stale throughout.**
 - **Results were stale soon after it last trailed, and it came back.** That is remembered for 30 s, and again from each further gap.
 
+A new leader spares no gateway that it has not heard, since that one's loss may be why results are stale.
+
 Two details were needed. A gateway with writers now lets its agent speak after 160 ms without an echo, where a cluster without subscribers waited 240 and so looked silent. And a write actor that wakes reads its cuts before it gives its tickets to the sieve.
 
 ## Figures

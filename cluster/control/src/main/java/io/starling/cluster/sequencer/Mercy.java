@@ -18,6 +18,9 @@ final class Mercy {
     private final Progress storing;
     private long heardNanos;
 
+    /** By this leader. If not, it is likely to have been lost with the last one. */
+    private boolean wasHeard;
+
     /** When it last trailed with an open log. */
     private long trailedNanos;
 
@@ -35,6 +38,7 @@ final class Mercy {
     /** A beat or a word has come straight from it. */
     void onHeard(long nowNanos) {
         heardNanos = nowNanos;
+        wasHeard = true;
     }
 
     /** Comes before each cut, whether or not it has a log. */
@@ -53,7 +57,7 @@ final class Mercy {
      */
     boolean spares(boolean staleAnyway, boolean sitsOnWrites, long nowNanos) {
         trailedNanos = hearing.trails() || storing.trails() ? nowNanos : trailedNanos;
-        if (Math.max(hearing.behindNanos(), storing.behindNanos()) >= Silences.LEASE_NANOS) {
+        if (!wasHeard || Math.max(hearing.behindNanos(), storing.behindNanos()) >= Silences.LEASE_NANOS) {
             return false;
         }
         boolean isHeard = nowNanos - heardNanos < Silences.WORD_NANOS;

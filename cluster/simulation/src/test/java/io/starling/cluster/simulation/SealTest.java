@@ -88,6 +88,28 @@ class SealTest {
         history.judge();
     }
 
+    /** Its loss may well be why results are stale. */
+    @Test
+    void aLostLeaderIsNotSpared() {
+        ALL.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(10_000));
+        String leader = nodes.status("a").orElseThrow().getLeader();
+        WritePort other =
+                nodes.ports(ALL.get((ALL.indexOf(leader) + 1) % ALL.size())).writes();
+        other.tickets().open("default", other.nanos()).fail();
+        world.runFor(millis(500));
+        List<String> sealed = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            sealed.add(message.getSieve().getSealed().getNode());
+            return message;
+        });
+
+        world.node(leader).pause();
+        world.runFor(millis(550));
+
+        assertThat(sealed).contains(leader);
+    }
+
     private Outcome play(Network.Tap bug, int awayMs) {
         return play(bug, awayMs, away -> world.network().isolate(List.of(away)));
     }
