@@ -1,5 +1,8 @@
 package io.starling.cli.remote;
 
+import io.starling.model.Centres;
+import io.starling.client.QueryResult;
+import io.starling.api.v1.Change;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -51,6 +54,8 @@ public final class WatchCommand implements Callable<Integer> {
         private final ResultWriter writer;
         private final boolean measured;
         private final boolean counts;
+        private final boolean byRoad;
+        private final boolean followsObject;
         private final CompletableFuture<Integer> end;
         private boolean printedStale;
 
@@ -58,6 +63,8 @@ public final class WatchCommand implements Callable<Integer> {
             this.writer = new ResultWriter(json);
             this.measured = ResultWriter.isMeasured(query);
             this.counts = query.getCount();
+            this.byRoad = query.getNearest().hasRoad();
+            this.followsObject = Centres.isIn(query);
             this.end = end;
         }
 
@@ -80,12 +87,20 @@ public final class WatchCommand implements Callable<Integer> {
             end.completeExceptionally(error);
         }
 
+        private Change headingOf(QueryResult result) {
+            var heading = Change.newBuilder().setMap(result.map()).setOffRoad(result.offRoad());
+            return (followsObject ? heading.setCenter(result.center().orElse(Centres.ABSENT)) : heading).build();
+        }
+
         private void print(StandingQuery query, @Nullable Changes changes) {
             long snapshot = query.exactThrough();
             printedStale = query.isStale();
             try {
                 writer.startQueryLine(query.name(), null);
                 writer.snapshot(snapshot, printedStale);
+                if (byRoad || followsObject) {
+                    writer.heading(headingOf(query.result()));
+                }
                 if (counts) {
                     writer.count(query.size());
                 } else if (!changesOnly || (changes != null && changes.first())) {

@@ -1,5 +1,6 @@
 package io.starling.server.api.json;
 
+import io.starling.api.v1.Change;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
@@ -141,6 +142,14 @@ public final class ResultWriter {
     public void snapshot(long snapshot, boolean stale) throws IOException {
         json.writeNumberField("snapshot", snapshot);
         json.writeBooleanField("stale", stale);
+    }
+
+    /** What a standing query's last reset has said of the whole result: its map, or its centre. */
+    public void heading(Change reset) throws IOException {
+        json.writeRaw(new String(RoadJson.of(reset), StandardCharsets.UTF_8));
+        if (reset.hasCenter()) {
+            json.writeRaw(new String(CentreJson.of(reset.getCenter()), StandardCharsets.UTF_8));
+        }
     }
 
     /** Writes an array of members. They are {@code measured} when the query has a centre to count distances from. */
