@@ -1,15 +1,15 @@
 package io.starling.cli.remote;
 
-import io.starling.model.Centres;
-import io.starling.client.QueryResult;
-import io.starling.api.v1.Change;
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.client.Changes;
+import io.starling.client.QueryResult;
 import io.starling.client.StandingQuery;
 import io.starling.client.StarlingException;
 import io.starling.client.WatchListener;
+import io.starling.model.Centres;
 import io.starling.server.api.json.ResultWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -78,7 +78,8 @@ final class LazyChanges extends Changes {
         return entered().isEmpty()
                 && moved().isEmpty()
                 && left().isEmpty()
-                && (before == null || (before.size() == after.size() && before.heading().equals(after.heading())));
+                && (before == null
+                        || (before.size() == after.size() && before.heading().equals(after.heading())));
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Witnesses;
+import io.starling.cluster.maps.MapPlanner;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.SourceNames;
 import io.starling.cluster.wire.AdminAnswer;
@@ -264,7 +265,9 @@ final class Term {
                 .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                 .addAllVoters(news.getVotersList());
         spaces.onlyDefault().ifPresent(poll::setOnlyDefault);
-        Optional.ofNullable(mapOrders.get(node)).ifPresent(poll::setMaps);
+        Optional.ofNullable(mapOrders.get(node))
+                .or(() -> MapPlanner.beforeAnyPlan(configuration))
+                .ifPresent(poll::setMaps);
         roll.of(node)
                 .filter(contact -> contact.beat().getSources() != sources.hash())
                 .ifPresent(contact -> poll.setSources(sources.all()));

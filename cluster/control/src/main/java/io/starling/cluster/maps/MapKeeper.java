@@ -75,6 +75,9 @@ public final class MapKeeper {
 
     /** Takes what a poll of this node's cluster has, even if that is nothing. */
     public void onOrders(MapOrders next) {
+        if (next.getPending()) {
+            return;
+        }
         if (next.getCatalog().getVersion() > catalog.version()) {
             catalog = new Catalog(next.getCatalog());
             remember.accept(next.getCatalog());

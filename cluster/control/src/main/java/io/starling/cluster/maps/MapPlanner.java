@@ -97,6 +97,13 @@ public final class MapPlanner {
         return Optional.of(orders.build());
     }
 
+    /** For a node of which no plan has spoken yet. Without any orders it would take it that there are no maps. */
+    public static Optional<MapOrders> beforeAnyPlan(Configuration configuration) {
+        return configuration.maps().getVersion() == 0
+                ? Optional.empty()
+                : Optional.of(MapOrders.newBuilder().setPending(true).build());
+    }
+
     /** Whether the member has a map that fewer than two of those that stay have. */
     public boolean needs(String node) {
         return spreads.values().stream()

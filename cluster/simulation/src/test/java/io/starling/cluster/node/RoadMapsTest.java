@@ -225,6 +225,26 @@ class RoadMapsTest {
     }
 
     @Test
+    void aNodeThatJoinsUnderALeaderWithoutAPlanNeverSaysThatThereIsNoSuchMap() {
+        start(3);
+        assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
+        String leader = status().getLeader();
+        List<String> toldOfNone = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (message.getMember().getPoll().getCluster() != 0
+                    && !message.getMember().getPoll().hasMaps()) {
+                toldOfNone.add(to.node());
+            }
+            return message;
+        });
+        cluster.start("d");
+        world.node(leader).powerLoss();
+        assertThat(world.runUntil(() -> at("d").maps().find(Taxis.MAP).isPresent(), millis(10_000)))
+                .isTrue();
+        assertThat(toldOfNone).isEmpty();
+    }
+
+    @Test
     void aMapBelongsToItsSpaceAndGoesWithIt() {
         start(3);
         Space space = Space.newBuilder().setName("rides").build();

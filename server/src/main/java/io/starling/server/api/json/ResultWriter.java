@@ -1,6 +1,5 @@
 package io.starling.server.api.json;
 
-import io.starling.api.v1.Change;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Center;
+import io.starling.api.v1.Change;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.Member;
