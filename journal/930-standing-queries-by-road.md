@@ -58,3 +58,31 @@ Arcs settled for one query with k = 5, in the simulation: 12 boxes on three node
 I blamed the parts that search without limit. They mattered only for 300 queries at once, where the second column's 20,078 and 106,742 fell to 10,067 and 71,674.
 The larger fault was the guess: one rider whom nobody can reach left the query's limit as the guess for all riders within 12 km.
 A shared tree never changes, and whoever needs more grows a copy, so regions take no lock. Each node still grows its own.
+
+On real processes: three nodes of one core each, with Porto Alegre, one run each on a busy machine.
+
+| One-shot queries by road | cd2be75e | Now |
+|---|---|---|
+| 134 matches, 1,000 a second: answered of 10,000 | 1,205 | 7,617 |
+| 20 matches, 1,500 a second: answered of 30,000 | 979 | 2,741 |
+| A batch of 10,000, with plenty | Timed out at 5 s | 3.6 s |
+| A batch of 1,000, with 134 matches | Timed out | 2.2 s |
+| A batch of 300, with 20 matches | Timed out | 2.6 s |
+| Standing queries stale beside 1,500 a second in a shortage | 2.4% | 1% |
+
+So K68 is smaller, and K74 is not mended: its 70 to 85% did not come back with either build, but 6,000 a second with plenty left standing queries stale for 8% of the time, and none by great circle. The searches take the whole core.
+
+## The full load
+
+The target was the waits on 2.5 cores more than `rush`. **It is missed.** These are `bench`'s runs, all with the profiler on. `rush` took 3.7 cores in the index.
+
+| Build | Median wait | Stale | Cores in the index |
+|---|---|---|---|
+| The first | 1,395 ms | 99% | 14.0 |
+| Later | 528 ms | 74% | 13.0 |
+| The last | 666 ms | 91% | 12.4 |
+
+An overloaded index takes all the cores that it can get, so the last column understates both the cost and the gains. The top frames are now those that snap an object and read the map of 65 MB (`letsStop`, `RoadMap.cell`, `Snapper.measure`), which I take for cache misses.
+Not tried: a larger cache of snaps, lists on edges, and the filter for each ticket.
+
+At a fifth of the load, `roads` stayed fresh on 7.4 cores against 4.6 for `rush`, with no wrong answer, and `roads_scarce` was stale for 62% of the time.

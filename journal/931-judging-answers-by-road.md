@@ -12,3 +12,5 @@ Four judges need the definition: unit tests, the simulation, `starling verify` a
 The loops gather the fleet a little more, so `roads` has 10.2 million members at the full load, just over the limit for a fair one.
 
 The bench's test tells a missing member and a cost that is off by 1 ms from true answers. No bug was planted in a node to try `verify --roads` or the simulation's seeds by road.
+
+The first 148 random seeds by road checked 949,482 answers, with 1,598 faults and repairs. One seed failed, and it was [a real bug](bugs/bug-new-leader-denies-the-maps.md).
