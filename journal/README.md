@@ -10,13 +10,13 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Flow control | [Links](380-backlog-and-precedence.md), [writes](391-flow-control-of-writes.md), [dead or slow](392-dead-or-slow.md), [feeds](401-feeds-that-follow-the-host.md), [results](411-late-results-are-merged.md), [leaving a dead node](413-leaving-a-dead-node.md), [what still feeds a stall](382-what-still-feeds-a-stall.md), [short CPU](477-what-takes-a-short-cpu.md), [a waking node](478-a-waking-node-on-full-links.md), [what fed a stall after that](480-being-late-makes-less-work.md), [a queue or a pause](481-queues-and-pauses-on-a-link.md), [pacing by late hosts](482-pacing-by-late-hosts.md), [dropped tags and HTTP credit](483-dropped-tags-and-http-credit.md), [what a restart sets off](580-what-a-restart-sets-off.md), [runs at 80%](581-runs-at-four-fifths.md) |
 | Faults | [A lost leader](490-a-lost-leader-hop-by-hop.md), [nothing waits for everything](491-nothing-waits-for-everything.md), [a lost majority](551-recovering-a-lost-majority.md), [what a lost leader sets off](590-what-a-lost-leader-sets-off.md), [a quicker failover](754-a-quicker-failover.md), [repair and return](591-repair-and-return.md), [starts in a backlog](592-starts-in-a-backlog.md) |
 | Large clusters | [A reserve of hosts](520-a-reserve-of-hosts.md), [relays](56-relays.md) and [whom they wait for](521-the-second-steady-state.md), [what a small host pays](522-what-a-small-host-pays.md), [roles that grow](560-roles-on-separate-machines.md), [200 machines](562-the-check-on-200-machines.md), [the compiler on one core](620-the-compiler-on-one-core.md), [a gateway among 1,000 hosts](621-a-gateway-among-a-thousand-hosts.md), [the feed's pieces](622-pieces-of-the-feed.md), [no reserve on shared cores](623-no-reserve-on-shared-cores.md), [many large machines](660-what-limits-large-machines.md), [the last runs](661-the-last-runs-on-many-machines.md) |
-| Using all cores | [The ledger](810-a-ledger-on-all-cores.md), [the cutter](811-what-the-cutter-checks.md), [a host](821-a-host-that-uses-all-its-threads.md), [a gateway's queries](830-several-actors-for-queries.md), [its sockets](831-sockets-on-several-loops.md), [what lateness made it do](832-what-late-hosts-and-late-writes-made-a-gateway-do.md), [the client's watches](851-watch-threads-on-demand.md), [the bench](850-a-bench-that-keeps-up.md), [all at the full load](880-the-parallel-stages-at-the-full-load.md) |
+| Using all cores | [The ledger](810-a-ledger-on-all-cores.md), [the cutter](811-what-the-cutter-checks.md), [a host](821-a-host-that-uses-all-its-threads.md) and [how many helpers it takes](901-how-many-helpers.md), [a gateway's queries](830-several-actors-for-queries.md), [its sockets](831-sockets-on-several-loops.md), [what lateness made it do](832-what-late-hosts-and-late-writes-made-a-gateway-do.md), [the client's watches](851-watch-threads-on-demand.md), [the bench](850-a-bench-that-keeps-up.md), [all at the full load](880-the-parallel-stages-at-the-full-load.md) |
 | Sharing out machines | [Working hosts](840-one-working-host-for-each-core.md), [the planner's thread](841-the-planner-has-its-own-thread.md), [one role each](842-one-role-for-each-large-machine.md), [the question for 45 machines](960-the-question-for-45-machines.md), [where their time goes](961-where-the-time-goes-on-45-machines.md), [a starved gateway](990-a-starved-gateway.md) |
 | Local staleness | [The design](800-local-staleness.md), [naming writes](852-naming-without-adding-load.md), [checking it](870-checking-local-staleness.md) |
 | Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md) |
 | Further questions | [Ages](940-ages-by-alarms.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
-| Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a survey](610-hard-loads-surveyed.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |
+| Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a survey](610-hard-loads-surveyed.md), [what they make a host do](900-what-hard-loads-make-a-host-do.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |
 | Fences | [In the ledger](441-fences-in-the-ledger.md), [reading events](450-reading-events-at-the-gateway.md), [the order of reports](451-each-objects-reports-in-order.md), [refusals and backups](452-fences-in-refusals-and-backups.md), [bursts of events](720-a-burst-costs-only-its-own-events.md), [at the full load](641-fences-at-the-full-load.md) |
 | Fields | [In rows and tables](530-fields-in-rows-and-tables.md), [ranges in the index](531-ranges-in-the-index.md), [at the full load](632-fields-at-the-full-load.md) |
 | Spaces | [Hidden prefixes](540-spaces-as-hidden-prefixes.md), [limits](541-limits-of-a-space.md), [cost and checks](542-what-spaces-cost.md), [at the full load](642-spaces-at-the-full-load.md) |
@@ -24,7 +24,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | The plan for format 5. Where entries from 530 on differ, they hold. | [Measurements and budget](360-layouts-compared.md), [requests and batches](361-requests-batches-and-handles.md), [tables, spaces and fences](362-tables-fences-and-events.md), [feeds and results](363-feeds-and-results.md), [levels and the order of work](364-levels-traps-and-plan.md), [closing it](630-closing-format-5.md) |
 | Freshness | [Without clocks](02-freshness-without-clocks.md), [time in sockets](120-time-in-sockets.md), [tickets for failed writes](bugs/bug-late-3-unheard-refusals.md), [checking every failed write](390-every-refused-write-is-checked.md), [one owner for each limit](711-one-owner-for-each-limit.md), pongs that wait for [sources](410-pongs-wait-for-sources.md) and [retries](462-pongs-wait-for-retries.md), [stamps](327-stamps.md), [sources](330-sources-with-watermarks.md) |
 | Consensus and members | [A Raft of our own](110-a-raft-of-our-own.md), [quick elections](111-electing-in-100-ms.md), [a voter's states](336-four-states-of-a-voter.md), [founding](335-founding-on-the-operators-word.md), [a lone cluster stays alone](735-a-lone-cluster-stays-alone.md), [absent machines and zones](310-absent-machines-and-zones.md), [roles and health](263-roles-health-and-links.md), [readiness](311-readiness.md) |
-| The index | [Incremental upkeep](20-incremental-upkeep.md), [grids for selections](200-grids-for-selections.md), [flat arrays](201-flat-arrays-in-the-index.md), [polygons](202-polygons-of-any-shape.md), [speed classes](203-speed-classes-again.md) |
+| The index | [Incremental upkeep](20-incremental-upkeep.md), [grids for selections](200-grids-for-selections.md), [flat arrays](201-flat-arrays-in-the-index.md), [polygons](202-polygons-of-any-shape.md), [speed classes](203-speed-classes-again.md), [beside its floor](902-the-index-beside-its-floor.md) |
 | Regions and queries | [Twins](220-twins-and-one-reconciler.md), [bounded feeds](221-feeds-bounded-in-bytes.md), [a late host](212-one-test-for-a-late-host.md), [how far to reach](213-how-far-to-reach.md), [feeds from the own zone](261-feeds-from-the-own-zone.md), [many queries at one snapshot](561-many-queries-at-one-snapshot.md), [restarts in an overload](910-restarts-that-fed-an-overload.md), [late hosts and readers](911-what-a-late-host-or-reader-costs-a-gateway.md), [the budgets of watches](912-why-watches-still-miss-their-budgets.md) |
 | Threads and the port | [Rounds](241-rounds-on-a-fixed-beat.md), [one thread for a round](242-one-thread-for-a-round.md), [any node behind a balancer](122-any-node-behind-a-balancer.md), [who pays for buffers](253-who-pays-for-buffers.md), [where the wait goes](500-where-the-wait-goes.md), [pauses and the heap](501-pauses-and-the-heap.md), [the cores of a round](600-the-cores-of-a-round.md), [pauses at one moment](601-pauses-at-the-same-moment.md), [rounds that follow the load](980-rounds-that-follow-the-load.md), [cold code and withheld cores](981-cold-code-and-withheld-cores.md) |
 | Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) and [topics that grow](730-ingest-stops-when-a-topic-grows.md), [how it notices](740-ingest-asks-all-brokers-and-checks-all-keys.md), [what it reads first](820-ingest-reads-all-keys-until-the-word.md), [the client's files](731-the-clients-files-depend-one-way.md) |
