@@ -48,7 +48,13 @@ A gateway still cannot tell a host that is late by its queries from one whose ma
 
 **The way from a stream to its socket.** In a run that was 99% stale it held 250 to 700 KB, and no stream was slow for that. Twice a stream counted as unread because its pings had waited for up to a second.
 
+## A host that joins
+
+At a scale of 0.3, a new host got 8,000 parts in its first second and fell silent, so the gateways left it again. A trial gave a host at most an eighth more parts in each turn of `Migration`.
+It was 65 and 99% stale, against 41% for its parent between them. All three runs were stale before the join, since other work took a third of their cores. So this shows nothing, and it was not kept.
+
 ## What is left
 
 63774 and `shortage` still miss at the full load. In their incidents the nodes' threads wait 13 to 24 s a second for a core, while the compilers take 2.3 to 3.1 cores. 63773 and 53525 fill the machine.
 No query is shed for that, since no single thread is short of time by its own work.
+On the same machine 0.7.0 was 0.7% stale on 63774 and 4.0% on `shortage`, one run each. So a second regression remained when this was written.
