@@ -32,6 +32,7 @@ The starved node then asked the ledger about each write that had failed there, a
 | A node that has done harm is slow if its timers are 4 ms late, and stays so until they are not. | It was found fit again after 9 s at a tenth of its CPU. | A threshold of 4 ms for all would take a busy node for a slow one. |
 
 Harm is to rest as a gateway, or to be avoided as a host by most gateways. The second has only a scripted test.
+At first a single pause of a second sufficed, since the timers' mean takes 4 s to forget it. The drill showed that, so the 4 s now start over whenever that mean has halved.
 
 No gateway begins a rest while most hosts are late, or while results are stale after a crash of all nodes. Without that, one was unlisted in a cold warm-up for 5 s, and one in the drill's restart.
 That one's queries moved just as results turned fresh, which took 250 ms more, and failed `DrillTest.resultsAreSoonFreshAfterARestartOfAll`.

@@ -9,6 +9,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.Address;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,27 +107,42 @@ class LaggingGatewayTest {
     @ValueSource(booleans = {true, false})
     void shortGapsInItsCpuMakeANodeSlowOnceTheGatewaysAvoidItsHost(boolean avoided) {
         String victim = start(cluster).get(0);
-        boolean[] avoids = {avoided};
-        cluster.world.network().tap((from, to, message) -> {
-            if (!message.getMember().hasHeartbeat()) {
-                return message;
-            }
-            var changed = message.toBuilder();
-            var vitals = changed.getMemberBuilder().getHeartbeatBuilder().getVitalsBuilder();
-            if (from.node().equals(victim)) {
-                vitals.setLateNanos(millis(8));
-            } else if (avoids[0]) {
-                vitals.getGatewayBuilder().addSlowHosts("host 0 of " + victim);
-            }
-            return changed.build();
-        });
+        report(victim, avoided ? 5 : 0, seconds -> 8);
         cluster.world.runFor(millis(5_000));
-        avoids[0] = false;
 
         for (int second = 0; second < 20; second++) {
             assertThat(unlisted(cluster.await(s -> true))).isEqualTo(avoided ? List.of(victim) : List.of());
             cluster.world.runFor(millis(1_000));
         }
+    }
+
+    @Test
+    void theFadingMemoryOfOnePauseDoesNot() {
+        report(start(cluster).get(0), 2, seconds -> 60 * Math.exp(-seconds / 1.8));
+
+        for (int second = 0; second < 8; second++) {
+            cluster.world.runFor(millis(1_000));
+            assertThat(unlisted(cluster.await(s -> true))).isEmpty();
+        }
+    }
+
+    /** Takes for how long the others avoid its host, and how late its timers are so many seconds from now. */
+    private void report(String victim, int avoidedSeconds, DoubleUnaryOperator lateMillis) {
+        long startNanos = cluster.world.nanos();
+        cluster.world.network().tap((from, to, message) -> {
+            if (!message.getMember().hasHeartbeat()) {
+                return message;
+            }
+            double seconds = (cluster.world.nanos() - startNanos) / 1e9;
+            var changed = message.toBuilder();
+            var vitals = changed.getMemberBuilder().getHeartbeatBuilder().getVitalsBuilder();
+            if (from.node().equals(victim)) {
+                vitals.setLateNanos((long) (1e6 * lateMillis.applyAsDouble(seconds)));
+            } else if (seconds < avoidedSeconds) {
+                vitals.getGatewayBuilder().addSlowHosts("host 0 of " + victim);
+            }
+            return changed.build();
+        });
     }
 
     /** Returns the gateways that neither lead nor take the writes. */

@@ -38,7 +38,7 @@ final class Health {
     private final Configuration configuration;
     private final Roll roll;
     private final String leader;
-    private final Map<Peer, Long> lateSinceNanos = new HashMap<>();
+    private final Map<Peer, Onset> onsets = new HashMap<>();
     /** When most gateways last avoided a host of each node. */
     private final Map<String, Long> shunnedNanos = new HashMap<>();
 
@@ -47,6 +47,9 @@ final class Health {
     private long allowanceNanos;
     private long usualLateNanos;
     private boolean leaderIsLate;
+
+    /** Since when a node has been late, and by how much it was then. */
+    private record Onset(long nanos, long lateNanos) {}
 
     Health(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
@@ -80,7 +83,7 @@ final class Health {
         usualLateNanos = late.length == 0 ? 0 : late[(late.length - 1) / 2];
         noteShunned(answering, nowNanos);
         links.survey(answering, PATIENCE_NANOS, nowNanos);
-        lateSinceNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
+        onsets.keySet().removeIf(peer -> !configuration.isMember(peer));
         rests.forgetOld(nowNanos);
         laggards.survey(news, nowNanos);
     }
@@ -98,7 +101,7 @@ final class Health {
         if (member.getHealth() == NodeRecord.Health.SILENT
                 ? !answering
                 : roll.silentNanos(peer.getNode(), nowNanos) > SILENT_NANOS + allowanceNanos) {
-            lateSinceNanos.remove(peer);
+            onsets.remove(peer);
             return NodeRecord.Health.SILENT;
         }
         if (isLate(member, nowNanos) || links.isCutOff(peer.getNode()) || links.isBad(peer.getNode(), relay)) {
@@ -111,12 +114,18 @@ final class Health {
     }
 
     private boolean isLate(NodeRecord member, long nowNanos) {
-        if (!hasLateTimers(member, isSuspect(member) ? SUSPECT_LATE_NANOS : LATE_NANOS)
-                && !(leaderIsLate && Configuration.name(member).equals(leader))) {
-            lateSinceNanos.remove(member.getPeer());
+        boolean isPlain = hasLateTimers(member, LATE_NANOS)
+                || (leaderIsLate && Configuration.name(member).equals(leader));
+        if (!isPlain && !(isSuspect(member) && hasLateTimers(member, SUSPECT_LATE_NANOS))) {
+            onsets.remove(member.getPeer());
             return false;
         }
-        return nowNanos - lateSinceNanos.computeIfAbsent(member.getPeer(), peer -> nowNanos) > PATIENCE_NANOS;
+        // The timers' mean takes seconds to forget a single pause, but halves again and again meanwhile.
+        Onset onset = onsets.merge(
+                member.getPeer(),
+                new Onset(nowNanos, timersOf(member)),
+                (first, now) -> !isPlain && now.lateNanos < first.lateNanos / 2 ? now : first);
+        return nowNanos - onset.nanos > PATIENCE_NANOS;
     }
 
     /** Whether it has lately done harm, as a gateway or as a host. */
@@ -143,10 +152,13 @@ final class Health {
     }
 
     private boolean hasLateTimers(NodeRecord member, long leastNanos) {
-        long lateNanos = roll.of(member)
+        return isUnusual(timersOf(member), usualLateNanos, leastNanos);
+    }
+
+    private long timersOf(NodeRecord member) {
+        return roll.of(member)
                 .map(contact -> contact.beat().getVitals().getLateNanos())
                 .orElse(0L);
-        return isUnusual(lateNanos, usualLateNanos, leastNanos);
     }
 
     private static boolean isUnusual(long lateNanos, long usualNanos, long leastNanos) {
