@@ -1,7 +1,7 @@
 # What hard loads make a host do
 
 `shortage` and several seeds of `mixed` were stale at the full load, with much CPU in the hosts' helpers. I expected kinds of query that cost far more than their answers.
-There were three such faults, and all are mended. **They were not the main cause, and those loads are still stale in their incidents.**
+There were three such faults, and all are mended. **Those loads are still stale in their incidents.**
 
 ## A survey
 
@@ -32,6 +32,13 @@ A throwaway log summed each phase of a host for every half second.
 
 So at the full load **the machine is full for those seconds**, though it has idle cores on average. More threads do not help there ([901](901-how-many-helpers.md)). The hosts' own code was warm: at most 8% of their samples in a storm were outside optimized code.
 In the index alone, a storm adds about 70 µs and 35 results for each rider in the district. The gateways and the client pay about as much again for those results.
+
+## Afterwards
+
+With the ranking mended and [fewer helpers](901-how-many-helpers.md), 4f5abdbe was 1.9% stale on 63774 and 6% on `shortage` at the full load, in one run each. Builds shortly before had 28 to 55% and 15 to 29%, and 0.7.0 had 0.7% and 4%.
+Other stages changed in between too, so the share of each change is not known.
+
+One more fault was found by reading. Searches get more than 3 ms of a long turn only if the host has time to spare, but their own time counts as spare. From the log above I calculate a share of 18 ms, three times a turn, on a host that was never idle.
 
 ## What gained nothing
 

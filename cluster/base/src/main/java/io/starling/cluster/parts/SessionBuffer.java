@@ -57,7 +57,7 @@ public final class SessionBuffer {
             boolean free = formerThrough == 0 && former.length >= Math.max(needed, bytes.length);
             int wanted = formerThrough == 0 ? bytes.length : Math.min(GROWN_BYTES, 2 * bytes.length);
             byte[] next = free ? former : new byte[Math.max(needed, Math.min(GROWN_BYTES, wanted))];
-            former = bytes.length <= GROWN_BYTES ? bytes : new byte[0];
+            former = bytes.length == next.length && bytes.length <= GROWN_BYTES ? bytes : new byte[0];
             formerThrough = Long.MAX_VALUE;
             moveTo(next);
         }
