@@ -35,7 +35,25 @@ Harm is to rest as a gateway, or to be avoided as a host by most gateways. The s
 At first a single pause of a second sufficed, since the timers' mean takes 4 s to forget it. The drill showed that, so the 4 s now start over whenever that mean has halved.
 
 No gateway begins a rest while most hosts are late, or while results are stale after a crash of all nodes. Without that, one was unlisted in a cold warm-up for 5 s, and one in the drill's restart.
-That one's queries moved just as results turned fresh, which took 250 ms more, and failed `DrillTest.resultsAreSoonFreshAfterARestartOfAll`.
+That one's queries moved just as results turned fresh, which took 250 ms more, and failed `DrillTest.resultsAreSoonFreshAfterARestartOfAll`. A rough warm-up has still unlisted one for 4 s since.
+
+At the full load on a quiet machine, one run of ad69f6b8 cost 1.9 city-seconds, and was fresh after 4 s. The gateway was unlisted after about 1.5 s, and slow after 6. Its parent was not run there.
+
+## A node that joins
+
+A new node was a gateway at once, while it also compiled the code for its copies and regions. In one traced join it left its sockets unread for 800 ms, and all results were stale. Listed again 7 s later, it was no later than the others.
+So under a heavy load it now gets its clients after 12 s. Each row is one run of `benchmarks/faults join`.
+
+| Build | Load | City-seconds | Longest write, ms | Failovers | Notes |
+|---|---|---|---|---|---|
+| 9238a0f1 | Full | 4.2 | 800 | | |
+| ad69f6b8 | Full | 5.8 | | 24 | 1.6 cores were withheld |
+| The change's parent | Full | 0.00, stale for 52 ms | 152 | 45 | |
+| With the change | Full | 0, never stale | 84 | 14 | |
+| Without it | 0.22 | 10.2 | 1,536 | | Stale before the join too |
+| With it | 0.22 | 6.9 | 608 | | The same |
+
+Both pairs favour it, but by less than the runs without it differ. So the gain is not proved.
 
 ## Roles in an overload
 

@@ -127,7 +127,7 @@ final class Planner {
     private void planMembers(Reconfiguration.Builder change, CutNews news, long timeMicros, long nowNanos) {
         stops.crowdOutIfTooMany(news);
         membership.plan(change, news, views.relays()::relayOf, upgrades.isUncommitted(), timeMicros, nowNanos);
-        gateways.admit(change);
+        gateways.admit(change, nowNanos);
         if (change.getRemovedCount() > 0 || change.getJoinedList().stream().anyMatch(this::comesOrGoes)) {
             membersChangedNanos = nowNanos;
         }

@@ -58,6 +58,23 @@ class HeadcountTest {
                 .isSubsetOf(largeOnes);
     }
 
+    @ParameterizedTest(name = "{0} writes a second")
+    @CsvSource({"1000, 6", "100000, 5"})
+    void underAHeavyLoadANewNodeGetsClientsOnlyAfterItsOtherWork(int writes, int atFirst) {
+        var cluster = new TestCluster(5, TestCluster::name, node -> "", 6);
+        report(cluster, beat -> beat.getWritesBuilder().setPerSecond(writes));
+        cluster.world.runFor(millis(1_000));
+
+        cluster.start(5);
+        cluster.world.runFor(millis(8_000));
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(ledgerNodes(status)).contains(name(5));
+        assertThat(gateways(status)).hasSize(atFirst);
+        cluster.world.runFor(millis(6_000));
+        assertThat(gateways(cluster.await(s -> true))).hasSize(6);
+    }
+
     @Test
     void manyWritesGiveEveryNodeEveryRole() {
         var cluster = zoned(15);

@@ -2,6 +2,7 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Laggards;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
@@ -32,11 +33,23 @@ public final class Gateways {
     /** A gateway that is no longer listed stands by once it has had no client for this long. */
     private static final long UNUSED_NANOS = SECONDS.toNanos(10);
 
+    /**
+     * A new node first compiles the code for its copies and regions, which have others to stand in for them. All results would
+     * wait for a gateway that did so at the same time.
+     */
+    private static final long ARRIVAL_NANOS = SECONDS.toNanos(12);
+
+    /** At each gateway. Code that is not compiled keeps up with fewer. */
+    private static final double COLD_WRITES_PER_SECOND = 20_000;
+
     private final Configuration configuration;
     private final Roll roll;
     private final Laggards laggards;
     private final Headcount headcount;
     private final Map<Peer, Long> usedNanos = new HashMap<>();
+    /** When the nodes joined that did so lately, and under load. */
+    private final Map<Peer, Long> arrivedNanos = new HashMap<>();
+
     private int needed;
     private int count;
 
@@ -49,14 +62,18 @@ public final class Gateways {
     }
 
     /** A new process has the duty of the one before it. A new node stands by if there are enough gateways. */
-    public void admit(Reconfiguration.Builder change) {
+    public void admit(Reconfiguration.Builder change, long nowNanos) {
         int listed = listed().size();
         for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
             NodeRecord before = configuration.member(node.getPeer().getNode());
             if (before != null && !before.getApi().isEmpty() && !configuration.isMember(node.getPeer())) {
                 node.setDuty(before.getDuty());
             } else if (!configuration.isMember(node.getPeer()) && !node.getApi().isEmpty() && node.getHosts() > 0) {
-                node.setDuty(listed++ < count ? Duty.LISTED : Duty.STANDBY);
+                boolean waits = configuration.level() >= Level.SEVEN && needsWarmCode();
+                if (waits) {
+                    arrivedNanos.put(node.getPeer(), nowNanos);
+                }
+                node.setDuty(listed++ >= count ? Duty.STANDBY : waits ? Duty.UNLISTED : Duty.LISTED);
             }
             if (node.getCatchingUp()
                     && node.getDuty() == Duty.LISTED
@@ -67,11 +84,24 @@ public final class Gateways {
         }
     }
 
+    /** Whether the load is heavy, and enough gateways can carry it meanwhile. */
+    private boolean needsWarmCode() {
+        return listed().stream()
+                        .filter(node -> beatOf(node).getWrites().getPerSecond() > COLD_WRITES_PER_SECOND)
+                        .count()
+                >= 3;
+    }
+
+    private boolean isArriving(NodeRecord node) {
+        return arrivedNanos.containsKey(node.getPeer());
+    }
+
     public void plan(Reconfiguration.Builder change, Situation situation) {
         long nowNanos = situation.nowNanos();
         List<NodeRecord> able = configuration.members().stream()
                 .filter(node -> !node.getApi().isEmpty())
                 .toList();
+        arrivedNanos.values().removeIf(nanos -> nowNanos - nanos > ARRIVAL_NANOS);
         List<String> wanted = Spread.names(wanted(able, situation));
         usedNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
         for (NodeRecord node : able) {
@@ -89,6 +119,7 @@ public final class Gateways {
     private List<NodeRecord> wanted(List<NodeRecord> able, Situation situation) {
         List<NodeRecord> fit = able.stream()
                 .filter(node -> Spread.isFit(node) && !node.getCatchingUp() && !laggards.rests(node))
+                .filter(node -> !isArriving(node))
                 .toList();
         List<NodeRecord> pinned =
                 fit.stream().filter(node -> node.getHosts() == 0).toList();
@@ -122,6 +153,7 @@ public final class Gateways {
                         || node.getCatchingUp()
                         || (laggards.rests(node) && !laggards.keepsLagging(node)))
                 .count();
+        away += arrivedNanos.size();
         long serving = listed().stream()
                 .filter(node -> Spread.isFit(node) && !laggards.rests(node))
                 .count();
@@ -142,6 +174,7 @@ public final class Gateways {
             usedNanos.remove(node.getPeer());
             return true;
         } else if (node.getDuty() == Duty.LISTED
+                || isArriving(node)
                 || beat.getVitals().getGateway().getStreams() > 0
                 || beat.getWrites().getPerSecond() > 0) {
             usedNanos.put(node.getPeer(), nowNanos);
