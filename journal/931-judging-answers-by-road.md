@@ -14,3 +14,14 @@ The loops gather the fleet a little more, so `roads` has 10.2 million members at
 The bench's test tells a missing member and a cost that is off by 1 ms from true answers. No bug was planted in a node to try `verify --roads` or the simulation's seeds by road.
 
 The first 148 random seeds by road checked 949,482 answers, with 1,598 faults and repairs. One seed failed, and it was [a real bug](bugs/bug-new-leader-denies-the-maps.md).
+
+## A killed node and a replaced map, on real processes
+
+`benchmarks/faults kill:regions -- --scenario roads --replace-map`, measured for 20 s. It kills one node, and never ran at the full load.
+
+| Where | Load | Checked | Wrong | Stale |
+|---|---|---|---|---|
+| Two cores of a machine with a load average of 140 | 0.5% | 8,505 | 0 | From start to end. Writes failed from the first second, long before the kill, so it says nothing of recovery. |
+| The quiet lane's 12 cores | 6% | 19,551 | 0 | For 225 ms at most, and fresh 0.7 s after the kill. No write failed. The waits were missed, also before the kill. |
+
+In the second run, the new map left the city fresh, but for a few results that were stale for 32 ms. The 99th percentile of freshness rose from 30 to 67 ms for a second.
