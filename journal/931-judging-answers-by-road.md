@@ -24,4 +24,6 @@ The first 148 random seeds by road checked 949,482 answers, with 1,598 faults an
 | Two cores of a machine with a load average of 140 | 0.5% | 8,505 | 0 | From start to end. Writes failed from the first second, long before the kill, so it says nothing of recovery. |
 | The quiet lane's 12 cores | 6% | 19,551 | 0 | For 225 ms at most, and fresh 0.7 s after the kill. No write failed. The waits were missed, also before the kill. |
 
-In the second run, the new map left the city fresh, but for a few results that were stale for 32 ms. The 99th percentile of freshness rose from 30 to 67 ms for a second.
+In the second run, the map was put again about 4 s after the kill. From then on a few results were stale, for 32 ms at most, and the 99th percentile of freshness reached 67 ms, against about 30. The bench does not print when the new map took over, so I cannot say that it was the cause.
+
+Eleven further seeds, after the mend, checked 43,541 answers and passed.
