@@ -68,3 +68,18 @@ In the first run, the machine spent 15.6 cores in programs and 2.6 in the kernel
 
 No thread is full, and the tail is short, so more threads cannot help. The cores go into what each round costs whatever it carries: with 83 rounds a second instead of 121, a trial build took 11.5 and 2.3 cores, at 26 and 43 ms.
 The p99 can fall only with shorter or rarer pauses.
+
+## Again, with longer rounds
+
+One run of ad69f6b8 on another VM, without steal, had 1,122 rounds, one every 12 ms. **It took 10.2 and 2.2 cores, which is 5.3 times the floor above.** The floor and the threads' shares were not measured again.
+
+| Phase | First | Half | Fourth | Last | Tail | Slowest 5% of tails in which the last node had paused |
+|---|---|---|---|---|---|---|
+| Committed | | | | 1.9, 5 | | |
+| Applied | 3.7, 7 | 4.2, 7 | 4.4, 9 | 4.8, 14 | 0.3, 8 | 44% |
+| Fed | 5.0, 15 | 5.4, 16 | 5.7, 17 | 6.5, 20 | 0.5, 4 | 19% |
+| Results sent | 8.2, 19 | 9.5, 21 | 10.3, 22 | 11.4, 25 | 0.9, 8 | 50% |
+| Published | 9.3, 20 | 10.3, 21 | 10.7, 23 | 11.5, 26 | 0.5, 9 | 64% |
+
+Typical and p99 waits were 26 and 48 ms for freshness, 20 and 37 for acknowledgements, 23 and 47 for one-shots, and 31 and 55 for first answers.
+The machine spent 11.4 cores in programs and 1.6 in the kernel, and 18.1 idled. Some node paused during 77% of the slowest 2% of rounds, and 6% of all.
