@@ -1,9 +1,6 @@
 package io.starling.client.internal.writes;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.WireFormat;
-import io.starling.api.Varints;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
@@ -35,20 +32,9 @@ public final class Packing {
             prepacked.addTo(encoded);
             return encoded;
         }
-        byte[] field = arrayFor(encoded, fieldBytes(writer.encode(rowsOf(batch))));
-        encoded.add(field, 0, writeField(writer, field));
+        byte[] field = arrayFor(encoded, Prepacked.fieldBytes(writer.encode(rowsOf(batch))));
+        encoded.add(field, 0, Prepacked.writeField(writer, field));
         return encoded;
-    }
-
-    /** The size of the request's field with the rows that the writer has encoded. */
-    static int fieldBytes(RunWriter rows) {
-        return 1 + CodedOutputStream.computeUInt32SizeNoTag(rows.wholeBytes()) + rows.wholeBytes();
-    }
-
-    /** Returns where it ends. */
-    static int writeField(RunWriter rows, byte[] field) {
-        field[0] = WriteRequest.PACKED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-        return rows.writeWhole(field, Varints.put(field, 1, rows.wholeBytes()));
     }
 
     /** The reply with one outcome for each write, unless it is for more than a request can have. */

@@ -1,6 +1,11 @@
 package io.starling.client.internal.writes;
 
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.starling.api.Varints;
 import io.starling.api.rows.RunWriter;
+import io.starling.api.rows.Sheet;
+import io.starling.api.v1.WriteRequest;
 import io.starling.client.internal.transport.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,13 +27,13 @@ final class Prepacked {
         private final ArrayDeque<byte[]> arrays = new ArrayDeque<>(0);
         private int spareBytes;
 
-        Prepacked pack(Submission submission) {
-            RunWriter writer = takeWriter().encode(submission.sheet());
-            int bytes = Packing.fieldBytes(writer);
+        Prepacked pack(Sheet rows) {
+            RunWriter writer = takeWriter().encode(rows);
+            int bytes = fieldBytes(writer);
             byte[] spare = takeArray();
             boolean fits = spare != null && spare.length >= bytes && spare.length <= 2 * bytes;
             byte[] field = spare != null && fits ? spare : new byte[bytes + bytes / 8];
-            var packed = new Prepacked(this, field, Packing.writeField(writer, field));
+            var packed = new Prepacked(this, field, writeField(writer, field));
             give(writer);
             return packed;
         }
@@ -66,6 +71,17 @@ final class Prepacked {
         this.pool = pool;
         this.field = field;
         this.length = length;
+    }
+
+    /** The size of the request's field with the rows that the writer has encoded. */
+    static int fieldBytes(RunWriter rows) {
+        return 1 + CodedOutputStream.computeUInt32SizeNoTag(rows.wholeBytes()) + rows.wholeBytes();
+    }
+
+    /** Returns where it ends. */
+    static int writeField(RunWriter rows, byte[] field) {
+        field[0] = WriteRequest.PACKED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+        return rows.writeWhole(field, Varints.put(field, 1, rows.wholeBytes()));
     }
 
     int memoryBytes() {

@@ -138,7 +138,7 @@ public final class Writer implements WriteLinks.Listener {
             return;
         }
         if (submission.size() >= WORTH_A_REQUEST && new Batch(0).fits(submission, 0, submission.size())) {
-            submission.prepacked = prepacking.pack(submission);
+            submission.prepacked = prepacking.pack(submission.sheet());
         }
         String obstacle = reserve(submission);
         if (obstacle == null) {
