@@ -53,6 +53,21 @@ Two guesses of entry 880 were wrong too. All three draws are fair, but 0.7.0 did
 | 77f3478a | `mixed` 30708 | 34 | 206 | 275 | 109 | 0 | 13.4, 2.3 | 7.8 | 1.2 |
 | 77f3478a | `mixed` 30709, stale in its warm-up | 2,342 | 16,691 | 17,920 | 158 | 92% | 22, 2.3 | 16.0 | 0.6 |
 
+## Once more, on a quiet VM
+
+`rush` with seed 8301, in turn, in this order. Nothing was stale or wrong. The host withheld under 0.1 cores from a7772463, and 34, 4 and 1 s from the whole runs of 0.7.0.
+
+| Build | p50 | p99 | p99.9 | Ack p99 | Cores | GB |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 21 | 42 | 56 | 30 | 11.7, 2.3 | 8.4 |
+| a7772463 | 28 | 49 | 62 | 36 | 11.0, 2.4 | 9.3 |
+| 0.7.0 | 21 | 40 | 49 | 30 | 11.6, 2.3 | 8.7 |
+| a7772463 | 30 | 56 | 72 | 40 | 11.8, 2.6 | 9.7 |
+| 0.7.0 | 20 | 44 | 56 | 30 | 9.9, 2.0 | 8.6 |
+| a7772463 | 27 | 46 | 57 | 34 | 10.0, 2.2 | 9.0 |
+
+**So longer rounds and cheaper stages have only paid for the parallel ones.** The cores are those of 0.7.0, and the wait is 7 ms longer. Where the difference goes has not been profiled side by side.
+
 ## The other runs
 
 | Load | Build: p99, stale, server cores, steal |
