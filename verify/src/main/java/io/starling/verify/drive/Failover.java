@@ -134,8 +134,8 @@ final class Failover implements Route {
         watched.forEach(one -> one.look(withMembers));
     }
 
-    void askStatus(Runnable then) {
-        client.status().thenAcceptAsync(this::onStatus, loop).thenRunAsync(then, loop);
+    void askStatus() {
+        client.status().thenAcceptAsync(this::onStatus, loop);
     }
 
     /** Whether the cluster has level 7, from which no late write passes under a used seq. */

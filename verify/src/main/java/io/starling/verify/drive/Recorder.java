@@ -134,7 +134,7 @@ public final class Recorder {
         loop.every(TICK_MS, failover::get);
         loop.every(REPLACE_MS, failover::replace);
         loop.every(REPLACE_MS, failover::queryAll);
-        loop.every(STATUS_MS, () -> failover.askStatus(() -> {}));
+        loop.every(STATUS_MS, failover::askStatus);
         when(over, this::settle);
     }
 
@@ -176,11 +176,9 @@ public final class Recorder {
     }
 
     private void awaitEvents(long snapshot) {
-        await(() -> fences.whoLacks(snapshot), () -> {
-            // The last status tells of any downtime before the last answers.
-            loop.every(STATUS_MS, () -> failover.askStatus(() -> end("")));
-            await(() -> Optional.of("no gateway gave its status at the end"), () -> {});
-        });
+        await(
+                () -> fences.whoLacks(snapshot),
+                () -> await(() -> loop.successes.lackingStatus(snapshot), () -> end("")));
     }
 
     /** Writes that stay open are judged as unknown. */

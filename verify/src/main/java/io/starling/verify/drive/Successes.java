@@ -1,5 +1,6 @@
 package io.starling.verify.drive;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WriteReply;
@@ -13,6 +14,7 @@ import java.util.function.Predicate;
 /** A call that always fails breaks no promise, so a run proves something only if each kind has succeeded. */
 final class Successes implements Consumer<Event> {
     private final Map<String, Predicate<Event>> awaited = new LinkedHashMap<>();
+    private long statusSnapshot;
 
     Successes() {
         Predicate<String> client = Event.CLIENT::equals;
@@ -35,6 +37,16 @@ final class Successes implements Consumer<Event> {
     @Override
     public void accept(Event event) {
         awaited.values().removeIf(success -> success.test(event));
+        if (event.kind() == Event.Kind.CLOCK) {
+            statusSnapshot = Math.max(statusSnapshot, event.reply(ClusterStatus.parser()).getSnapshot());
+        }
+    }
+
+    /** A status lags behind the answers, and tells only of the downtimes up to its own snapshot. */
+    Optional<String> lackingStatus(long snapshot) {
+        return statusSnapshot >= snapshot
+                ? Optional.empty()
+                : Optional.of("no gateway gave a status as new as the last answers");
     }
 
     /** Names the kinds that have not succeeded yet, if there are any. */

@@ -3,6 +3,7 @@ package io.starling.verify.drive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteReply;
 import io.starling.verify.history.Event;
@@ -35,6 +36,22 @@ class SuccessesTest {
         assertThat(successes.lacking().orElseThrow())
                 .doesNotContain("direct writes")
                 .contains("client's writes");
+    }
+
+    @Test
+    void aStatusCountsOnlyIfItIsAsNewAsTheLastAnswers() {
+        status(99);
+        assertThat(successes.lackingStatus(100)).isPresent();
+
+        status(100);
+        status(98);
+
+        assertThat(successes.lackingStatus(100)).isEmpty();
+    }
+
+    private void status(long snapshot) {
+        ClusterStatus status = ClusterStatus.newBuilder().setSnapshot(snapshot).build();
+        successes.accept(Event.of(Event.Kind.CLOCK, Event.CLIENT, 0, 0, Empty.getDefaultInstance(), status));
     }
 
     private void write(Outcome outcome) {

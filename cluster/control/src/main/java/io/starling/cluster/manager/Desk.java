@@ -1,7 +1,5 @@
 package io.starling.cluster.manager;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
@@ -20,14 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the operators' calls for the status, drains and upgrades. It runs on the planner's thread. */
 final class Desk {
-    private static final long STATUS_NANOS = MILLISECONDS.toNanos(100);
-    /** The status takes a tenth of the thread's time at most. */
-    private static final int REST_PER_STATUS = 10;
-
     private static final String OUTDATED =
             "it has joined, or another request for it has come, since this one began. Look at the status, and ask again";
 
@@ -39,7 +32,7 @@ final class Desk {
     private final Roll roll;
     private final Planner planner;
     private final String self;
-    private final LongSupplier clock;
+    private final KeptStatus status;
     private final List<Answer> answers = new ArrayList<>();
 
     /** A drain is answered only once the change that has it is committed. */
@@ -50,8 +43,6 @@ final class Desk {
     private CutNews news = CutNews.getDefaultInstance();
     private long nowNanos;
     private boolean hurried;
-    private @Nullable ByteString status;
-    private long statusDueNanos;
 
     /** All copies of one request have the same {@code requestId}, through whichever nodes they come. */
     private record Caller(String node, long id, long requestId, DrainRequest request, String refusal) {
@@ -70,7 +61,7 @@ final class Desk {
         this.roll = roll;
         this.planner = planner;
         this.self = self;
-        this.clock = clock;
+        status = new KeptStatus(clock, () -> describe().toByteString());
     }
 
     /** Comes first in each of the planner's turns. */
@@ -81,7 +72,7 @@ final class Desk {
     }
 
     void onReconfigured() {
-        status = null;
+        status.forget();
         drainsProposed.forEach(this::answerWithStatus);
         drainsProposed.clear();
     }
@@ -211,12 +202,7 @@ final class Desk {
             answer(caller, AdminAnswer.newBuilder().setStatus(describeRefusal(caller)));
             return;
         }
-        if (status == null || nowNanos - statusDueNanos >= 0) {
-            long beganNanos = clock.getAsLong();
-            status = describe().toByteString();
-            statusDueNanos = nowNanos + Math.max(STATUS_NANOS, REST_PER_STATUS * (clock.getAsLong() - beganNanos));
-        }
-        answer(caller, AdminAnswer.newBuilder().setStatus(status.concat(receipt(caller))));
+        answer(caller, AdminAnswer.newBuilder().setStatus(status.at(nowNanos).concat(receipt(caller))));
     }
 
     /** The status has no trace of what was retired, so its caller gets one more entry, which says that it is drained. */
