@@ -38,7 +38,8 @@ final class Successes implements Consumer<Event> {
     public void accept(Event event) {
         awaited.values().removeIf(success -> success.test(event));
         if (event.kind() == Event.Kind.CLOCK) {
-            statusSnapshot = Math.max(statusSnapshot, event.reply(ClusterStatus.parser()).getSnapshot());
+            statusSnapshot =
+                    Math.max(statusSnapshot, event.reply(ClusterStatus.parser()).getSnapshot());
         }
     }
 
