@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * are checked only in windows of snapshot time, on which all parts agree, and acks between two windows are rounded.
  */
 final class RecordWriter implements Evidence, AutoCloseable {
-    static final int FORMAT = 6;
+    static final int FORMAT = 7;
 
     private static final long WINDOW_MICROS = 400_000;
     private static final long ROUNDING_MICROS = 100_000;

@@ -277,8 +277,12 @@ public final class ToyCluster {
     }
 
     public void count(long snapshot) {
+        count(snapshot, 0, 1);
+    }
+
+    public void count(long snapshot, int part, int parts) {
         Headcount count = new Headcount(city, evidence);
-        for (Query tile : count.tiles()) {
+        for (Query tile : count.tiles(part, parts)) {
             count.add(Answer.newBuilder()
                     .setSnapshot(snapshot)
                     .addAllMembers(answer(tile, snapshot))

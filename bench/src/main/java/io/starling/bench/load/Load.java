@@ -219,10 +219,8 @@ public final class Load implements AutoCloseable {
         measurements.addAllSeconds(timeline.encode(seconds));
         inspector.sampleLargeResults();
         remaining.forEach(Subscriber::end);
-        if (part.isFirst()) {
-            settle(time, () -> part.count() == 1, SKEW_SECONDS);
-            RollCall.countFleet(client, city, evidence);
-        }
+        settle(time, () -> part.count() == 1, SKEW_SECONDS);
+        RollCall.countFleet(client, city, part, evidence);
         if (fences != null) {
             measurements.setEventsChecked(fences.oracle.finish());
         }

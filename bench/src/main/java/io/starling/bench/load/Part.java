@@ -15,7 +15,7 @@ public record Part(int index, int count) {
         return (things - index + count - 1) / count;
     }
 
-    /** The first part also watches the cluster and counts the fleet. */
+    /** The first part also watches the cluster. */
     boolean isFirst() {
         return index == 0;
     }

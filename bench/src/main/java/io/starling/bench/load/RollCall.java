@@ -62,11 +62,12 @@ final class RollCall {
         }
     }
 
-    static void countFleet(StarlingClient client, City city, Evidence evidence) {
+    /** Counts this part's share of the tiles. One machine would not be through a large fleet before it expires. */
+    static void countFleet(StarlingClient client, City city, Part part, Evidence evidence) {
         Headcount count = new Headcount(city, evidence);
         ExecutorService pool = Executors.newFixedThreadPool(TILES_AT_ONCE);
         try {
-            count.tiles().stream()
+            count.tiles(part.index(), part.count()).stream()
                     .map(tile -> CompletableFuture.runAsync(() -> count.add(ask(client, tile)), pool))
                     .toList()
                     .forEach(CompletableFuture::join);

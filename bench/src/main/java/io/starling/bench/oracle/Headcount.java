@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Counts the whole fleet once the reports have stopped, through queries that tile the map. */
 public final class Headcount {
@@ -41,16 +42,19 @@ public final class Headcount {
         stamps = new byte[city.fleet().size()];
     }
 
-    /** Returns queries that share no place and miss none. */
-    public List<Query> tiles() {
+    /** Returns one part's queries. Those of all parts share no place and miss none. */
+    public List<Query> tiles(int part, int parts) {
         List<Fix> sample = new ArrayList<>();
         for (int object = 0; object < stamps.length; object += SAMPLE_ONE_IN) {
             Fix fix = new Fix();
             city.fleet().report(object, city.plan().endSecond(), fix);
             sample.add(fix);
         }
-        List<Query> tiles = new ArrayList<>();
-        city.bounds().pieces().forEach(piece -> quarter(piece, sample, tiles));
+        List<Query> all = new ArrayList<>();
+        city.bounds().pieces().forEach(piece -> quarter(piece, sample, all));
+        List<Query> tiles = IntStream.iterate(part, i -> i < all.size(), i -> i + parts)
+                .mapToObj(all::get)
+                .toList();
         return city.fleet().hasFields()
                 ? tiles.stream()
                         .map(tile -> tile.toBuilder().addInclude(Include.FIELDS).build())
@@ -124,6 +128,21 @@ public final class Headcount {
         widenTo(answer.getSnapshot());
     }
 
+    /** Takes what one part has counted. */
+    synchronized void add(Census share) {
+        var claimed = new IntOpenHashSet(share.getClaimedList());
+        ByteString found = share.getStamps();
+        for (int object = 0; object < found.size(); object++) {
+            if (found.byteAt(object) != 0) {
+                stamp(object, found.byteAt(object) & 0xFF, claimed.contains(object), share.getLatest());
+            }
+        }
+        census.addAllAgainObjects(share.getAgainObjectsList())
+                .addAllAgainStamps(share.getAgainStampsList())
+                .setEarliest(Math.min(census.getEarliest(), share.getEarliest()))
+                .setLatest(Math.max(census.getLatest(), share.getLatest()));
+    }
+
     private synchronized void stamp(int object, int stamp, boolean claimed, long snapshot) {
         if (stamps[object] == 0) {
             if (claimed) {
@@ -145,8 +164,12 @@ public final class Headcount {
     }
 
     /** Hands in the count, after every tile's answer. */
-    public synchronized void submit() {
-        evidence.counted(census.setStamps(ByteString.copyFrom(stamps)).build());
+    public void submit() {
+        evidence.counted(census());
+    }
+
+    synchronized Census census() {
+        return census.setStamps(ByteString.copyFrom(stamps)).build();
     }
 
     /** Holds a count against the acknowledgements, and returns how many objects it found. */

@@ -40,7 +40,7 @@ public final class Oracle implements Evidence {
     private final Map<Finding.Kind, Long> wrong = new EnumMap<>(Finding.Kind.class);
     private long newest;
     private long forgottenBefore;
-    private @Nullable Census census;
+    private @Nullable Headcount headcount;
     private int counted = -1;
 
     /** {@code complaints} gets the first few findings of each kind, in words. */
@@ -85,7 +85,10 @@ public final class Oracle implements Evidence {
 
     @Override
     public synchronized void counted(Census count) {
-        census = count;
+        if (headcount == null) {
+            headcount = new Headcount(city, this);
+        }
+        headcount.add(count);
     }
 
     @Override
@@ -127,8 +130,10 @@ public final class Oracle implements Evidence {
     /** Checks all that is left. Call it when the load has ended. */
     public Verdict finish() {
         checkOlderThan(Integer.MIN_VALUE);
-        if (census != null) {
-            int found = Headcount.judge(census, log, marks, detail -> found(Finding.Kind.LOST_WRITE, detail));
+        // Without one part's tiles, the objects in them would seem lost.
+        if (headcount != null && !verdict().wrongByKind().containsKey(Finding.Kind.NO_CENSUS)) {
+            int found =
+                    Headcount.judge(headcount.census(), log, marks, detail -> found(Finding.Kind.LOST_WRITE, detail));
             synchronized (this) {
                 counted = found;
             }

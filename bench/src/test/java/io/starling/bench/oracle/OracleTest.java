@@ -123,6 +123,24 @@ class OracleTest {
     }
 
     @Test
+    void joinsThePartsCountsAndFindsAWriteThatWasLost() {
+        cluster.write(4, 0, 0);
+        cluster.tamper(7, 3, Long.MAX_VALUE);
+        IntStream.range(0, 3).forEach(part -> cluster.count(snapshotAt(20 + part), part, 3));
+        Verdict verdict = oracle.finish();
+        assertThat(verdict.counted()).isEqualTo(CITY.fleet().size());
+        assertThat(verdict.wrongByKind()).isEqualTo(Map.of(Finding.Kind.LOST_WRITE, 1L));
+    }
+
+    @Test
+    void catchesAnObjectThatTwoPartsCounted() {
+        cluster.write(4, 0, 0);
+        cluster.count(snapshotAt(20), 0, 1);
+        cluster.count(snapshotAt(20), 1, 2);
+        assertThat(oracle.finish().wrongByKind()).containsOnlyKeys(Finding.Kind.WRONG_ANSWER);
+    }
+
+    @Test
     void catchesAMarkThatWasAcknowledgedAndNotApplied() {
         cluster.write(4, 0, 0);
         Query unclaimed = NEAREST.toBuilder()

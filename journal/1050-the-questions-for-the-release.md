@@ -1,0 +1,10 @@
+# The questions for many machines, before the release
+
+On 45 machines, 8.3 of 20 million writes a second applied, and twice the full load was stale ([961](961-where-the-time-goes-on-45-machines.md)).
+Since then, clients are led past a starved gateway, and roles no longer spread in an overload ([990](990-a-starved-gateway.md)). Neither has run on separate machines.
+One machine carries about twice the full load and has no links, so it cannot answer these:
+
+1. On 1179ac69, which of `rush --density` 2, 5 and 10 do 45 machines of 8 cores keep fresh, and what fills first?
+2. On the code of the release, what is the highest density that they keep fresh, with every object counted? What does the silent loss of a machine of each role cost there?
+
+The goal names 45 machines, so no smaller cluster will do. The bench gets 20 with six cores, and one more checks the records.
