@@ -49,6 +49,12 @@ final class Earshot {
 
     private final Map<String, Long> informedNanos = new HashMap<>();
 
+    /** Since when each gateway's process has heard the cluster without a break. */
+    private final Map<Gateway, Long> inTouchNanos = new HashMap<>();
+
+    /** The last through which the Java client could hear the cluster. */
+    private List<Gateway> informers = List.of();
+
     Earshot(Cluster cluster) {
         this.cluster = cluster;
         world = cluster.world;
@@ -86,13 +92,16 @@ final class Earshot {
         keepOnly(
                 libraryHeardNanos,
                 heard.stream().filter(this::isReachedByLibrary).toList());
-        List<String> hearing = cluster.gateways().stream()
+        List<Gateway> inTouch = cluster.gateways().stream()
+                .filter(gateway -> reachesMost(gateway.machine.name(), (to, from) -> world.network().carries(from, to)))
+                .toList();
+        keepOnly(inTouchNanos, inTouch);
+        List<String> hearing = inTouch.stream()
                 .map(gateway -> gateway.machine.name())
-                .filter(node -> reachesMost(node, (to, from) -> world.network().carries(from, to)))
                 .collect(Collectors.toCollection(ArrayList::new));
-        if (hearing.stream()
-                .anyMatch(node ->
-                        cluster.knownToClients.contains(node) && world.network().carries(node, Cluster.CLIENTS))) {
+        List<Gateway> informing = inTouch.stream().filter(this::informsLibrary).toList();
+        if (!informing.isEmpty()) {
+            informers = informing;
             hearing.add(Cluster.CLIENTS);
         }
         keepOnly(hearingNanos, hearing);
@@ -130,6 +139,14 @@ final class Earshot {
     private boolean isReachedByLibrary(Gateway gateway) {
         String node = gateway.machine.name();
         return cluster.knownToClients.contains(node) && world.network().carries(Cluster.CLIENTS, node);
+    }
+
+    /** The client can turn to another process only once that has had its own time to hear the cluster. */
+    private boolean informsLibrary(Gateway gateway) {
+        String node = gateway.machine.name();
+        return cluster.knownToClients.contains(node)
+                && world.network().carries(node, Cluster.CLIENTS)
+                && (informers.contains(gateway) || hasHadTime(inTouchNanos.get(gateway)));
     }
 
     /** Any node may pass a message on. As in the cluster, a drained one counts only where it is reached, and an outsider never. */

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.Earshot.Knowledge;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EarshotTest {
@@ -61,6 +63,38 @@ class EarshotTest {
         cluster.cutOff(List.of("n2", cluster.join(), cluster.join()));
 
         assertThat(countsAWriteAtTheFirstNode()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 300, true", "true, 300, false", "true, 530, true"})
+    void aClientGetsMoreTimeOnlyIfItsLastGatewayIsANewProcess(boolean restarts, int afterMillis, boolean knowsAll) {
+        cluster.knownToClients.add("n0");
+        world.runFor(millis(2_000));
+        cluster.cutOff(List.of("n0"));
+        world.runFor(millis(20));
+
+        world.network().heal();
+        if (restarts) {
+            world.node("n0").crash();
+            cluster.start("n0");
+        }
+        world.runFor(millis(afterMillis));
+
+        assertThat(earshot.knowledgeAt(Cluster.CLIENTS).equals(Knowledge.ALL)).isEqualTo(knowsAll);
+    }
+
+    @Test
+    void aClientThatHasAnotherGatewayGetsNoMoreTime() {
+        var threeGateways = new Cluster(new World(1), 3, 1);
+        var theirs = new Earshot(threeGateways);
+        threeGateways.knownToClients.addAll(List.of("n0", "n1"));
+        threeGateways.world.runFor(millis(2_000));
+
+        threeGateways.world.node("n0").crash();
+        threeGateways.start("n0");
+        threeGateways.world.runFor(millis(20));
+
+        assertThat(theirs.knowledgeAt(Cluster.CLIENTS)).isEqualTo(Knowledge.ALL);
     }
 
     private boolean countsAWriteAtTheFirstNode() {

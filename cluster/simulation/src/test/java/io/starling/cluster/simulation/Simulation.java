@@ -426,6 +426,7 @@ final class Simulation {
         if (writers.habit != Habit.FAILS_OVER) {
             writers.settle();
         }
+        writers.reusesSeqs = false;
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
         awaitWhole(); // The last status may have shown the process before a restart, whose successor now stands by.
         String victim = victim();
@@ -440,6 +441,7 @@ final class Simulation {
         }
         drill.watch(millis(1_500), millis(cluster.names().size() == 3 ? 3_000 : 1_000));
         writers.lostNode = null;
+        writers.reusesSeqs = true;
         note("mend");
         awaitWhole();
     }

@@ -154,6 +154,9 @@ final class Writers {
     /** Whether some refused writes are never sent again. Results are then rightly stale for a while. */
     boolean givesUp = true;
 
+    /** Such a removal may be invalid. If an attempt of it has failed before, results are rightly stale until that lapses. */
+    boolean reusesSeqs = true;
+
     /** With one, each write counts for freshness from its first try. */
     @Nullable
     Earshot earshot;
@@ -268,7 +271,7 @@ final class Writers {
 
     /** The history never hears of this removal, so any effect of it shows in the answers. */
     private void reuseSeq(Write applied) {
-        if (applied.getOp() == Write.Op.UPDATE && world.nanos() >= levelSevenNanos) {
+        if (reusesSeqs && applied.getOp() == Write.Op.UPDATE && world.nanos() >= levelSevenNanos) {
             begin(Writes.remove(applied.getId(), applied.getSeq())
                             .setEpoch(applied.getEpoch())
                             .build())

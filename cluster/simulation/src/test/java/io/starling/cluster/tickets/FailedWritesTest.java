@@ -11,6 +11,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.client.Writes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
@@ -85,6 +86,31 @@ class FailedWritesTest {
             senders.run(500);
             assertThat(senders.run(36_000)).containsOnly(false);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalThatComesTooLateToBeValidCountsOnlyIfItHadFailedBefore(boolean hadFailed) {
+        var senders = new Senders(3);
+        Write tagged = report("car", 1).toBuilder()
+                .setTags(Tags.newBuilder().addValues("free"))
+                .build();
+        senders.call(senders.victim, request(tagged));
+        for (int minute = 1; minute <= 10; minute++) {
+            senders.call(senders.victim, request(report("car", 60_000L * minute)));
+        }
+        Write removal = Writes.remove("car", 2).build();
+        if (hadFailed) {
+            senders.refuse(removal);
+        }
+
+        assertThat(senders.call(senders.bystander, request(removal)).getOutcomes(0))
+                .isEqualTo(Outcome.INVALID);
+
+        senders.run(440);
+        assertThat(senders.run(9000)).containsOnly(hadFailed);
+        senders.run(1500);
+        assertThat(senders.run(1000)).containsOnly(false);
     }
 
     @Test
