@@ -67,7 +67,8 @@ public final class StarlingClient implements AutoCloseable {
         calls = new Calls(callLoop, directory, settings);
         sources = new Sources(callLoop, directory, calls);
         writer = new Writer(newLoop("writes"), directory, settings);
-        watchers = new Watchers(this::newLoop, callLoop, directory, settings, writer.own()::floor);
+        watchers = new Watchers(
+                this::newLoop, callLoop, directory, settings, writer.own()::floor, writer.own()::voidPingAgeNanos);
         directory.start(this::onClusterId);
         calls.start();
         if (settings.behind != null) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway that refuses every write, and takes the names of those that wait. */
 class NamedWritesTest extends TwoGateways {
@@ -68,6 +70,25 @@ class NamedWritesTest extends TwoGateways {
         outcome = Outcome.APPLIED;
         time.await(behindIt);
         assertThat(isStale(client)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, true", "350, false"})
+    void onlyAPongFromAfterItsNamingExcusesALateWrite(int lastPongMillis, boolean stale) {
+        var feeder = new Feeder(List.of(first));
+        StarlingClient client = connect(options(first).pinned(true));
+        StandingQuery query =
+                client.watch("rider", Queries.nearest(13.4, 52.5, 1).build(), (same, changes) -> {});
+        feed(feeder, 500);
+        report(client, 1);
+        feed(feeder, lastPongMillis);
+        time.advance(480 - lastPongMillis);
+        assertThat(names).hasSize(1);
+        assertThat(query.isStale()).isFalse();
+
+        time.advance(20);
+
+        assertThat(query.isStale()).isEqualTo(stale);
     }
 
     @Test
@@ -170,6 +191,13 @@ class NamedWritesTest extends TwoGateways {
         time.advance(2000);
         assertThat(names).isEmpty();
         assertThat(isStale(client)).isTrue();
+    }
+
+    private void feed(Feeder feeder, int millis) {
+        for (int passed = 0; passed < millis; passed += 10) {
+            time.advance(10);
+            feeder.round(false);
+        }
     }
 
     private boolean isStale(StarlingClient client) {

@@ -176,6 +176,20 @@ class WaitingWritesTest extends TwoGateways {
         assertThat(result).isDone();
     }
 
+    @Test
+    void aClientThatNeverRetriesSoonGivesUpASilentGatewayBesideOneThatDrains() {
+        both.forEach(
+                each -> each.status = ScriptedGateway.cluster("c", first.node().setDraining(true), second.node()));
+        StarlingClient client = connect(options(first, second).retryFor(Duration.ZERO));
+        time.await(report(client, 1));
+        second.silent = true;
+        second.onWrite = (request, replies) -> {};
+        var result = report(client, 2);
+        time.advance(700);
+
+        assertThat(result).isCompletedWithValueMatching(ended -> ended.outcome() == Outcome.UNKNOWN);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3000, 3200, 3400})
     void aGatewayThatReturnsSoonHearsOfAWait(int awayMs) {

@@ -15,20 +15,21 @@ final class Freshness {
     /**
      * The oldest snapshots that are fresh at one moment. Each is the highest number if none is.
      *
+     * @param lastingNanos a pong counts only if it lasts beyond this time, which is the present unless some pings are void
      * @param own lacks none of this client's own late writes
      * @param least is needed whatever any pong has said
      * @param usual will do for any query that is not marked
      * @param warnedNanos when the cluster last took back what pongs had said
      */
-    record Floors(long nowNanos, long own, long least, long usual, long warnedNanos) {
+    record Floors(long lastingNanos, long own, long least, long usual, long warnedNanos) {
         /** For the queries of a stream with these local pongs. */
         long with(Pongs local) {
-            return Math.min(usual, Math.max(least, local.floor(nowNanos)));
+            return Math.min(usual, Math.max(least, local.floor(lastingNanos)));
         }
 
         /** For a query that has left its stream, whose local pongs kept it fresh until then. */
         long withGrace(long untilNanos) {
-            return nowNanos < untilNanos && warnedNanos < untilNanos - NANOS ? least : usual;
+            return lastingNanos < untilNanos && warnedNanos < untilNanos - NANOS ? least : usual;
         }
     }
 
@@ -37,10 +38,15 @@ final class Freshness {
     private long staleBefore;
     private long warnedNanos = Pings.NEVER;
     private final LongSupplier ownFloor;
+    private final LongSupplier voidPingAgeNanos;
 
-    /** @param ownFloor the oldest snapshot that lacks none of this client's own late writes */
-    Freshness(LongSupplier ownFloor) {
+    /**
+     * @param ownFloor the oldest snapshot that lacks none of this client's own late writes
+     * @param voidPingAgeNanos the pong of a ping of that age may have passed one of them
+     */
+    Freshness(LongSupplier ownFloor, LongSupplier voidPingAgeNanos) {
         this.ownFloor = ownFloor;
+        this.voidPingAgeNanos = voidPingAgeNanos;
     }
 
     /**
@@ -63,6 +69,7 @@ final class Freshness {
     Floors at(long nowNanos) {
         long own = ownFloor.getAsLong();
         long least = Math.max(staleBefore, own);
-        return new Floors(nowNanos, own, least, Math.max(least, pongs.floor(nowNanos)), warnedNanos);
+        long lastingNanos = nowNanos + Math.max(0, NANOS - voidPingAgeNanos.getAsLong());
+        return new Floors(lastingNanos, own, least, Math.max(least, pongs.floor(lastingNanos)), warnedNanos);
     }
 }

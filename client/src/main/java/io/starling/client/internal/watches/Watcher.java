@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,8 +124,8 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
     private boolean ticking;
     private long ticks;
 
-    Watcher(Loop loop, Team team, Directory directory, Settings settings, Workload workload, LongSupplier ownFloor) {
-        freshness = new Freshness(ownFloor);
+    Watcher(Loop loop, Team team, Directory directory, Settings settings, Workload workload, Freshness freshness) {
+        this.freshness = freshness;
         this.loop = loop;
         this.backoff = new Backoff(loop);
         this.directory = directory;

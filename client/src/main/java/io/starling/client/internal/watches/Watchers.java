@@ -18,6 +18,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ public final class Watchers implements Watcher.Team {
     private final Loop clock;
     private final Directory directory;
     private final Settings settings;
-    private final LongSupplier ownFloor;
+    private final Supplier<Freshness> newFreshness;
     private final @Nullable Lock turns;
     private final AtomicInteger streamIds = new AtomicInteger();
     private final Map<String, KeptQuery> byName = new ConcurrentHashMap<>();
@@ -70,12 +71,17 @@ public final class Watchers implements Watcher.Team {
 
     /** @param loops makes a loop with a name */
     public Watchers(
-            Function<String, Loop> loops, Loop clock, Directory directory, Settings settings, LongSupplier ownFloor) {
+            Function<String, Loop> loops,
+            Loop clock,
+            Directory directory,
+            Settings settings,
+            LongSupplier ownFloor,
+            LongSupplier voidPingAgeNanos) {
         this.loops = loops;
         this.clock = clock;
         this.directory = directory;
         this.settings = settings;
-        this.ownFloor = ownFloor;
+        newFreshness = () -> new Freshness(ownFloor, voidPingAgeNanos);
         turns = settings.concurrentListeners ? null : new ReentrantLock();
         most = settings.mostWatchThreads;
         do {
@@ -236,7 +242,7 @@ public final class Watchers implements Watcher.Team {
 
     private Watcher add() {
         Loop loop = loops.apply("watch-" + all.size());
-        var watcher = new Watcher(loop, this, directory, settings, new Workload(loop, turns), ownFloor);
+        var watcher = new Watcher(loop, this, directory, settings, new Workload(loop, turns), newFreshness.get());
         all.add(watcher);
         return watcher;
     }

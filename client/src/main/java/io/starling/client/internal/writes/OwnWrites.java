@@ -21,6 +21,9 @@ public final class OwnWrites {
     /** From each of these times on, results need that snapshot. Both rise. */
     private final ConcurrentNavigableMap<Long, Long> needed = new ConcurrentSkipListMap<>();
 
+    /** From each of these times on, a pong counts only if its ping was sent after that time. Both rise. */
+    private final ConcurrentNavigableMap<Long, Long> earliestPings = new ConcurrentSkipListMap<>();
+
     OwnWrites(Loop loop, StaleCause cause) {
         this.cause = cause;
         this.loop = loop;
@@ -32,7 +35,14 @@ public final class OwnWrites {
         if (oldestNanos <= now - LATE_NANOS || now < unsureUntilNanos) {
             return Long.MAX_VALUE;
         }
-        return neededAt(now);
+        return valueAt(needed, now);
+    }
+
+    /** The pong of a ping of this age may have passed a late write that a node has since taken over. Ask after {@link #floor}. */
+    public long voidPingAgeNanos() {
+        long now = loop.now();
+        long earliest = valueAt(earliestPings, now);
+        return earliest == 0 ? Long.MAX_VALUE : now - earliest;
     }
 
     public Answer judge(Answer answer) {
@@ -54,29 +64,34 @@ public final class OwnWrites {
 
     /** A pong may have passed the write while it was on its way, so even one that has applied in time counts. */
     void onSettled(long triedNanos, long snapshot) {
-        if (triedNanos == Batch.NEVER) {
-            return;
-        }
-        long dueNanos = triedNanos + LATE_NANOS;
-        if (snapshot > neededAt(dueNanos)) {
-            needed.put(dueNanos, snapshot);
-            needed.tailMap(dueNanos, false).values().removeIf(later -> later <= snapshot);
-        }
-        Long current = needed.floorKey(loop.now() - LATE_NANOS);
-        if (current != null) {
-            needed.headMap(current).clear();
+        if (triedNanos != Batch.NEVER) {
+            raise(needed, triedNanos + LATE_NANOS, snapshot);
         }
     }
 
-    /** The cluster accounts for some writes from now on. If they are late already, the pongs so far may have passed them. */
+    /** The cluster accounts for some writes from now on. The pongs so far may have passed them, and its warning may never come. */
     void onHandedOver(long waitedNanos) {
+        long now = loop.now();
         if (waitedNanos >= LATE_NANOS) {
-            unsureUntilNanos = loop.now() + LATE_NANOS;
+            unsureUntilNanos = now + LATE_NANOS;
+        } else {
+            raise(earliestPings, now - waitedNanos + LATE_NANOS, now);
         }
     }
 
-    private long neededAt(long nanos) {
-        Map.Entry<Long, Long> entry = needed.floorEntry(nanos);
+    private void raise(ConcurrentNavigableMap<Long, Long> steps, long fromNanos, long value) {
+        if (value > valueAt(steps, fromNanos)) {
+            steps.put(fromNanos, value);
+            steps.tailMap(fromNanos, false).values().removeIf(later -> later <= value);
+        }
+        Long current = steps.floorKey(loop.now() - LATE_NANOS);
+        if (current != null) {
+            steps.headMap(current).clear();
+        }
+    }
+
+    private static long valueAt(ConcurrentNavigableMap<Long, Long> steps, long nanos) {
+        Map.Entry<Long, Long> entry = steps.floorEntry(nanos);
         return entry == null ? 0 : entry.getValue();
     }
 }

@@ -609,7 +609,8 @@ final class WriteLinks {
         void tick(long now, boolean anyLive, boolean wanted) {
             Request oldest =
                     unanswered.isEmpty() ? null : unanswered.values().iterator().next();
-            long patience = wasHeard() && anyLive ? SILENCE_NANOS : PATIENCE_NANOS;
+            long patience =
+                    wasHeard() && links.stream().anyMatch(link -> link.isLive(now)) ? SILENCE_NANOS : PATIENCE_NANOS;
             if (oldest != null && mayBeOnItsWay(oldest)) {
                 patience = PATIENCE_NANOS << Math.min(oldest.failures, 3);
             }

@@ -93,7 +93,8 @@ final class Earshot {
                 libraryHeardNanos,
                 heard.stream().filter(this::isReachedByLibrary).toList());
         List<Gateway> inTouch = cluster.gateways().stream()
-                .filter(gateway -> reachesMost(gateway.machine.name(), (to, from) -> world.network().carries(from, to)))
+                .filter(gateway -> reachesMost(
+                        gateway.machine.name(), (to, from) -> world.network().carries(from, to)))
                 .toList();
         keepOnly(inTouchNanos, inTouch);
         List<String> hearing = inTouch.stream()
