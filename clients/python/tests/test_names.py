@@ -14,6 +14,7 @@ class NamesTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         self.named, self.watched = asyncio.Queue(), asyncio.Queue()
         self.takes_over, self.outcome, self.answer = True, "refused", {"snapshot": 5, "stale": False}
+        self.socket, self.ping, self.ping_before_name = None, 0, 0
         app = web.Application()
         app.add_routes([web.get("/v1/watch", self.watch), web.route("*", "/{path:.*}", self.serve)])
         server = await self.enterAsyncContext(test_utils.TestServer(app))
@@ -25,15 +26,18 @@ class NamesTest(unittest.IsolatedAsyncioTestCase):
         if request.path == "/v1/write":
             reply = {"id": "car", "outcome": self.outcome, "retryAfterMs": 100, "snapshot": 9}
         elif request.path == "/v1/waiting/writes":
+            self.ping_before_name = self.ping
             self.named.put_nowait((request.query, request.headers["Starling-Client"], await request.json()))
             reply = {"takenOver": self.takes_over}
         return web.Response(text=json.dumps(reply) + "\n", headers={"Starling-Cluster": "c"})
 
     async def watch(self, request):
-        socket = web.WebSocketResponse()
+        socket = self.socket = web.WebSocketResponse()
         await socket.prepare(request)
         async for message in socket:
-            if (line := message.json())["op"] == "watch":
+            if (line := message.json())["op"] == "ping":
+                self.ping = line["token"]
+            elif line["op"] == "watch":
                 self.watched.put_nowait(line["query"])
                 await socket.send_json(
                     {"query": line["query"], "version": 1, "snapshot": 5, "stale": True, "staleBecause": CAUSE})
@@ -57,6 +61,21 @@ class NamesTest(unittest.IsolatedAsyncioTestCase):
         await self.await_cause({"cause": "write", "sender": "depot"})
         self.outcome = "applied"
         await call
+
+    async def test_a_pong_from_before_its_naming_does_not_excuse_a_late_write(self):
+        with self.starling.watch({"ids": ["car"]}) as watch:
+            await anext(aiter(watch))
+            call = asyncio.create_task(self.starling.write([REPORT]))
+            is_late = asyncio.create_task(asyncio.sleep(0.51))
+            await asyncio.wait_for(self.named.get(), 20)
+            ping = self.ping_before_name
+            await asyncio.sleep(0.02)
+            await self.socket.send_json({"progress": 5, "stale": False, "except": [], "pong": ping})
+            await is_late
+            stale = watch.result.stale
+        self.outcome = "applied"
+        await call
+        self.assertTrue(stale)
 
     async def test_a_write_that_is_given_up_is_handed_over(self):
         self.starling._nodes.retry_for = 0

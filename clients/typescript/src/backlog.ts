@@ -32,12 +32,17 @@ export class Backlog {
   #told: Address[] = [];
   #lateSnapshot = 0;
   #unsureUntil = -Infinity;
+  /** The pong of an earlier ping may have passed their writes, and the node's warning of them may never come. */
+  #namings: { at: number; lateAt: number }[] = [];
   #timer: NodeJS.Timeout | undefined;
 
   constructor(route: Route) {
     this.#route = route;
     this.#names = new Names(route, (givenUp, waitedMs) => {
-      if (waitedMs >= FRESH_MS) this.#unsureUntil = performance.now() + FRESH_MS; // Pongs may have passed them.
+      const now = performance.now();
+      this.#namings = this.#namings.filter(({ at }) => at > now - FRESH_MS);
+      this.#namings.push({ at: now, lateAt: now - waitedMs + FRESH_MS });
+      if (waitedMs >= FRESH_MS) this.#unsureUntil = now + FRESH_MS; // Pongs may have passed them.
       for (const wait of givenUp) this.remove(wait); // The node counts it from now on.
     });
   }
@@ -60,9 +65,11 @@ export class Backlog {
     if (wasLate) this.#lateSnapshot = Math.max(this.#lateSnapshot, snapshot);
   }
 
-  /** From then on, this snapshot may lack a write that is late. */
-  freshUntil(snapshot: number): number {
-    return snapshot < this.#lateSnapshot || performance.now() < this.#unsureUntil ? -Infinity : this.#since + FRESH_MS;
+  /** From then on, this snapshot may lack a write that is late. Takes the time of the ping that proves it. */
+  freshUntil(snapshot: number, pingedAt = Infinity): number {
+    if (snapshot < this.#lateSnapshot || performance.now() < this.#unsureUntil) return -Infinity;
+    const sincePing = this.#namings.filter(({ at }) => at >= pingedAt);
+    return Math.min(this.#since + FRESH_MS, ...sincePing.map(({ lateAt }) => lateAt));
   }
 
   /** Why this snapshot is stale, if it is. Takes what the node has said. */

@@ -25,6 +25,7 @@ async function setUp(context, retryForMs = 600_000) {
     if (pathname === '/v1/write') answer = { id: 'car', outcome: node.outcome, retryAfterMs: 100, snapshot: 9 };
     if (pathname === '/v1/waiting/writes') {
       node.named.push({ ...Object.fromEntries(searchParams), sender: request.headers['starling-client'], body });
+      node.pingBeforeName ??= node.ping;
       answer = { takenOver: node.takesOver };
     }
     reply.setHeader('starling-cluster', 'c').end(`${JSON.stringify(answer)}\n`);
@@ -54,6 +55,29 @@ test('a named write makes nothing stale until its name lapses', async (context) 
   await until(async () => (await cause())?.sender === 'depot');
   node.outcome = 'applied';
   await call;
+});
+
+test('a pong from before its naming does not excuse a late write', async (context) => {
+  const { node, server, starling } = await setUp(context);
+  new WebSocketServer({ server }).on('connection', (socket) => {
+    node.send = (line) => socket.send(JSON.stringify(line));
+    socket.on('message', (message) => {
+      const { op, query, token } = JSON.parse(message);
+      if (op === 'ping') node.ping = token;
+      else node.send({ query, version: 1, ...node.answer });
+    });
+  });
+  const watch = starling.watch({ ids: ['car'] });
+  await until(() => watch.result);
+  const [call, isLate] = [starling.write([REPORT]), sleep(510)];
+  await until(() => node.named.length > 0);
+  await sleep(20);
+  node.send({ progress: 5, stale: false, except: [], pong: node.pingBeforeName });
+  await isLate;
+  const { stale } = watch.result;
+  node.outcome = 'applied';
+  await call;
+  assert.ok(stale);
 });
 
 test('a write that is given up is handed over', async (context) => {

@@ -32,6 +32,12 @@ class Way(NamedTuple):
     copy: int
 
 
+class Naming(NamedTuple):
+    """The pong of an earlier ping may have passed its writes, and the node's warning of them may never come."""
+    at: float
+    late_at: float
+
+
 class Backlog:
     """Its words have connections of their own, since among the writes they would be latest when they matter most."""
 
@@ -44,6 +50,7 @@ class Backlog:
         self._oldest: tuple[float, float] | None = None
         self._late_snapshot = 0
         self._unsure_until = -math.inf
+        self._namings: list[Naming] = []
         self._teller: asyncio.Task[None] | None = None
 
     def add(self, write: Write, tried_at: float) -> Wait:
@@ -69,10 +76,11 @@ class Backlog:
         if snapshot > self._late_snapshot and now - wait.tried_at >= FRESH_SECONDS and not wait.is_named(now):
             self._late_snapshot = snapshot
 
-    def fresh_until(self, snapshot: int) -> float:
-        """From then on, this snapshot may lack a write that is late."""
-        lacks_one = snapshot < self._late_snapshot or time.monotonic() < self._unsure_until
-        return -math.inf if lacks_one else self._since() + FRESH_SECONDS
+    def fresh_until(self, snapshot: int, pinged_at: float = math.inf) -> float:
+        """From then on, this snapshot may lack a write that is late. Takes the time of the ping that proves it."""
+        if snapshot < self._late_snapshot or time.monotonic() < self._unsure_until:
+            return -math.inf
+        return min([self._since() + FRESH_SECONDS, *(each.late_at for each in self._namings if each.at >= pinged_at)])
 
     def cause(self, snapshot: int, given: StaleCause | None) -> StaleCause:
         """Why this snapshot is stale, if it is. Takes what the node has said."""
@@ -101,8 +109,11 @@ class Backlog:
 
     def _on_named(self, given_up: list[Wait], waited: float) -> None:
         self._oldest = None
+        now = time.monotonic()
+        self._namings = [each for each in self._namings if each.at > now - FRESH_SECONDS]
+        self._namings.append(Naming(now, now - waited + FRESH_SECONDS))
         if waited >= FRESH_SECONDS:
-            self._unsure_until = time.monotonic() + FRESH_SECONDS  # The pongs so far may have passed them.
+            self._unsure_until = now + FRESH_SECONDS  # The pongs so far may have passed them.
         for wait in given_up:
             self.remove(wait)  # The node counts it from now on.
 
