@@ -5,9 +5,11 @@ import com.google.protobuf.TextFormat;
 import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.FenceEvent;
+import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.client.EventStream;
+import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
 import io.starling.model.SpaceRules;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** What a client can learn of all that a node stores, as lines that do not depend on today's date. Each begins with its kind and its space. */
@@ -33,12 +36,14 @@ final class Facts {
         this.space = space;
     }
 
-    static List<String> of(FixtureNode node, UnaryOperator<StoredObject> form) throws InterruptedException {
+    static List<String> of(
+            StarlingClient admin, Function<String, StarlingClient> connect, UnaryOperator<StoredObject> form)
+            throws InterruptedException {
         List<String> lines = new ArrayList<>();
-        for (Space space : node.client.spaces().list().join()) {
+        for (Space space : admin.spaces().list().join()) {
             var facts = new Facts(space.getName());
             facts.add("space", SpaceRules.limitsOf(space).toBuilder());
-            try (StarlingClient client = node.connect(space.getName())) {
+            try (StarlingClient client = connect.apply(space.getName())) {
                 facts.addAll(client, form);
             }
             lines.addAll(facts.lines);
@@ -82,6 +87,20 @@ final class Facts {
                         source.toBuilder().clearBehindMs().clearPartsBehind().clearFirstBehind()));
         lines.add("bookmarks " + space + " "
                 + new TreeMap<>(client.sources().bookmarks(SOURCE).join()));
+        client.maps().list().join().forEach(map -> addMap(client, map));
+    }
+
+    private void addMap(StarlingClient client, MapInfo map) {
+        lines.add(of(space, map));
+        client.query(Queries.quickest(13.002, 52, 5, map.getName(), 1800).build())
+                .join()
+                .getMembersList()
+                .forEach(member -> lines.add(
+                        "way " + space + " " + map.getName() + " " + member.getId() + " " + member.getRoadSeconds()));
+    }
+
+    static String of(String space, MapInfo map) {
+        return String.join(" ", "map", space, map.getName(), map.getProfile(), map.getHash());
     }
 
     private static List<StoredObject> objects(StarlingClient client) throws InterruptedException {

@@ -29,7 +29,7 @@ import java.util.zip.ZipInputStream;
 
 /** A cluster of one node in this process. A folder serves only one name, so that is fixed, and nothing listens there. */
 final class FixtureNode implements AutoCloseable {
-    private static final String NAME = "127.0.0.1:7100";
+    static final String NAME = "127.0.0.1:7100";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     /** Or a fixture's events would be gone the day after it was written. */
@@ -41,6 +41,10 @@ final class FixtureNode implements AutoCloseable {
     private final ApiServer server;
 
     FixtureNode(Path data) throws IOException {
+        this(data, 0);
+    }
+
+    FixtureNode(Path data, long clusterId) throws IOException {
         boolean isNew = !Files.exists(data.resolve("sequencer"));
         folder = DataFolder.open(data, "starling", NAME);
         folder.adopt();
@@ -56,7 +60,7 @@ final class FixtureNode implements AutoCloseable {
                 "",
                 1,
                 EnumSet.allOf(NodeSettings.Role.class),
-                0,
+                clusterId,
                 FOR_EVER,
                 false);
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -72,7 +76,7 @@ final class FixtureNode implements AutoCloseable {
                 throw new IOException(reply.getRefusal());
             }
         }
-        client = StarlingClient.connect(options());
+        client = StarlingClient.connect(options(address()));
     }
 
     static void unzip(Path archive, Path data) throws IOException {
@@ -86,15 +90,15 @@ final class FixtureNode implements AutoCloseable {
     }
 
     StarlingClient connect(String space) {
-        return StarlingClient.connect(options().space(space));
+        return StarlingClient.connect(options(address()).space(space));
     }
 
     String address() {
         return "127.0.0.1:" + server.address().getPort();
     }
 
-    private ClientOptions options() {
-        return ClientOptions.servers(address()).pinned(true).timeout(PATIENCE).retryFor(PATIENCE);
+    static ClientOptions options(String address) {
+        return ClientOptions.servers(address).pinned(true).timeout(PATIENCE).retryFor(PATIENCE);
     }
 
     /** All parts of an export, as one. */

@@ -21,6 +21,7 @@ import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,10 +67,9 @@ class FormatsTest {
 
     @ParameterizedTest
     @MethodSource("releasesWithFacts")
-    void aDataFolderKeepsItsSpacesFencesEventsAndSources(Path release) throws Exception {
-        FixtureNode.unzip(release.resolve(DATA), data);
-        try (var node = new FixtureNode(data)) {
-            assertThat(Facts.of(node, asExportedBy(release)))
+    void aDataFolderKeepsItsSpacesFencesEventsSourcesAndMaps(Path release) throws Exception {
+        try (var node = open(release)) {
+            assertThat(Facts.of(node.client, node::connect, asExportedBy(release)))
                     .containsExactlyElementsOf(Files.readAllLines(release.resolve(FACTS)));
         }
     }
@@ -85,18 +85,29 @@ class FormatsTest {
                     Restore.run(client, saved, BackupFile.read(file, part -> {}), Set.of(), progress -> {});
                 }
             }
-            assertThat(Facts.inBackups(Facts.of(node, asRestoredFrom(release))))
+            assertThat(Facts.inBackups(Facts.of(node.client, node::connect, asRestoredFrom(release))))
                     .isNotEmpty()
                     .containsExactlyElementsOf(Facts.inBackups(Files.readAllLines(release.resolve(FACTS))));
         }
     }
 
     @ParameterizedTest
+    @MethodSource("releasesWithFacts")
+    void aBackupNamesItsMaps(Path release) throws IOException {
+        List<String> named = new ArrayList<>();
+        SavedSpace.allIn(release.resolve(BACKUP))
+                .forEach((space, saved) -> saved.maps.forEach(map -> named.add(Facts.of(space, map))));
+        assertThat(named)
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(release.resolve(FACTS)).stream()
+                        .filter(line -> line.startsWith("map "))
+                        .toList());
+    }
+
+    @ParameterizedTest
     @MethodSource("releases")
     void aDataFolderOpensWholeAndGoesOn(Path release) throws Exception {
-        FixtureNode.unzip(release.resolve(DATA), data);
         List<StoredObject> objects = contents(release).getObjectsList();
-        try (var node = new FixtureNode(data)) {
+        try (var node = open(release)) {
             assertThat(node.export().getObjectsList())
                     .map(asExportedBy(release))
                     .containsExactlyInAnyOrderElementsOf(objects);
@@ -219,6 +230,13 @@ class FormatsTest {
                     .extracting(FormatsTest::idAndTags)
                     .containsAll(tagged.stream().map(FormatsTest::idAndTags).toList());
         }
+    }
+
+    /** From format 7 on, a folder that has been moved needs its cluster's id. */
+    private FixtureNode open(Path release) throws IOException {
+        FixtureNode.unzip(release.resolve(DATA), data);
+        boolean needsId = !Files.readString(data.resolve("identity")).matches("(?s)format=[1-6]\n.*");
+        return new FixtureNode(data, needsId ? contents(release).getCluster() : 0);
     }
 
     private static String idAndTags(StoredObject object) {

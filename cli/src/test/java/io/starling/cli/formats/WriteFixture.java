@@ -9,11 +9,15 @@ import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.backup.Backups;
+import io.starling.cli.maps.MapSource;
+import io.starling.cli.maps.RiverTown;
 import io.starling.client.Queries;
 import io.starling.client.SourceLag;
 import io.starling.client.StarlingClient;
 import io.starling.client.Writes;
 import io.starling.model.SpaceRules;
+import io.starling.roads.Profile;
+import io.starling.roads.RoadMap;
 import io.starling.server.disk.Reserve;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -32,26 +37,43 @@ public final class WriteFixture {
     private static final int CARS = 100;
     private static final int CHECKPOINTS = 40;
 
+    private static final String API = "127.0.0.1:7000";
+
     private WriteFixture() {}
 
-    /** Takes the new fixture's folder, and an empty folder for the node's data. */
+    /** Takes the new fixture's folder, an empty folder to work in, and the release's {@code bin/starling}. */
     public static void main(String[] arguments) throws Exception {
         Path fixture = Files.createDirectory(Path.of(arguments[0]));
-        Path data = Path.of(arguments[1]);
-        try (var node = new FixtureNode(data)) {
+        Path scratch = Path.of(arguments[1]);
+        Path data = scratch.resolve("data");
+        Process process = start(
+                scratch,
+                arguments[2],
+                "node",
+                "--dir=" + data,
+                "--name=" + FixtureNode.NAME,
+                "--api=" + API,
+                "--machine=machine",
+                "--hosts=1");
+        try (var admin = StarlingClient.connect(FixtureNode.options(API))) {
+            if (start(scratch, arguments[2], "init", "--server=" + API).waitFor() != 0) {
+                throw new IOException("init failed");
+            }
             // Each kind of record is written twice: early for the checkpoints, and last for the log alone.
-            writeEveryKind(node, "early");
+            writeEveryKind(admin, "early", townMap(scratch, Profile.CAR));
             for (int seq = 1;
                     files(data).stream().filter(WriteFixture::isCheckpoint).count() < CHECKPOINTS;
                     seq++) {
-                write(node.client, reports(seq));
+                write(admin, reports(seq));
             }
-            writeEveryKind(node, "late");
-            Backups.save(node.client, fixture.resolve(FormatsTest.BACKUP), progress -> {});
-            String text =
-                    TextFormat.printer().printToString(node.export().toBuilder().clearSnapshot());
+            writeEveryKind(admin, "late", townMap(scratch, Profile.FOOT));
+            Backups.save(admin, fixture.resolve(FormatsTest.BACKUP), progress -> {});
+            String text = TextFormat.printer()
+                    .printToString(FixtureNode.export(admin).toBuilder().clearSnapshot());
             Files.writeString(fixture.resolve(FormatsTest.CONTENTS), text);
-            Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(node, object -> object));
+            Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(admin, WriteFixture::connect, object -> object));
+        } finally {
+            process.destroyForcibly().waitFor();
         }
         Files.deleteIfExists(data.resolve(Reserve.FILE));
         try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
@@ -62,11 +84,24 @@ public final class WriteFixture {
         }
     }
 
+    private static Process start(Path scratch, String... command) throws IOException {
+        var builder = new ProcessBuilder(command).inheritIO();
+        builder.environment().put("XDG_STATE_HOME", scratch.resolve("notes").toString());
+        return builder.start();
+    }
+
+    private static StarlingClient connect(String space) {
+        return StarlingClient.connect(FixtureNode.options(API).space(space));
+    }
+
+    private static RoadMap townMap(Path scratch, Profile profile) throws IOException {
+        return MapSource.read(Files.writeString(scratch.resolve("town.osm"), RiverTown.xml("")), Optional.of(profile));
+    }
+
     /** In {@code default}, in a space with this name, and in one that is then deleted. */
-    private static void writeEveryKind(FixtureNode node, String prefix) throws InterruptedException {
+    private static void writeEveryKind(StarlingClient admin, String prefix, RoadMap map) throws InterruptedException {
         String deleted = prefix + "-deleted";
-        node.client
-                .spaces()
+        admin.spaces()
                 .put(Space.newBuilder()
                         .setName(prefix)
                         .setMaxIds(100_000)
@@ -74,9 +109,9 @@ public final class WriteFixture {
                         .setStandingQueries(10)
                         .build())
                 .join();
-        node.client.spaces().put(Space.newBuilder().setName(deleted).build()).join();
+        admin.spaces().put(Space.newBuilder().setName(deleted).build()).join();
         for (String space : List.of(SpaceRules.DEFAULT, prefix, deleted)) {
-            try (StarlingClient client = node.connect(space)) {
+            try (StarlingClient client = connect(space)) {
                 fences(prefix)
                         .forEach(fence ->
                                 failOn(client.fences().put(fence).join().getError()));
@@ -85,6 +120,7 @@ public final class WriteFixture {
                 write(client, overtaken(prefix));
                 failOn(client.fences().delete(prefix + "-closed", 2).join().getError());
                 saveForwarder(client, prefix);
+                putMaps(client, prefix, map);
                 if (!space.equals(SpaceRules.DEFAULT)) {
                     write(client, List.of(Writes.update(Facts.CLAIMED, 1, 1, 2).build()));
                     write(
@@ -102,7 +138,7 @@ public final class WriteFixture {
                 }
             }
         }
-        node.client.spaces().delete(deleted).join();
+        admin.spaces().delete(deleted).join();
     }
 
     private static List<Fence> fences(String prefix) {
@@ -130,6 +166,22 @@ public final class WriteFixture {
                 depot.toBuilder().setName(prefix + "-closed").build(),
                 charged.build(),
                 gate.build());
+    }
+
+    /** One stays, one is deleted, and one is replaced by the next call. A cab is on each bank of the river. */
+    private static void putMaps(StarlingClient client, String prefix, RoadMap map) {
+        for (String name : List.of(prefix + "-town", "deleted", "replaced")) {
+            client.maps().put(name, map.file()).join();
+        }
+        client.maps().delete("deleted").join();
+        write(
+                client,
+                List.of(
+                        Writes.update(prefix + "-across", 1, 13.002, 52.001).build(),
+                        Writes.update(prefix + "-along", 1, 13.006, 52)
+                                .setSpeed(10)
+                                .setHeading(90)
+                                .build()));
     }
 
     private static void saveForwarder(StarlingClient client, String name) throws InterruptedException {

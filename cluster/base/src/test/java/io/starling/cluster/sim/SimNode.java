@@ -25,6 +25,9 @@ public final class SimNode implements Platform {
     /** What true clocks read when the world begins. */
     public static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
+    /** The slot of its disk for road maps, which no actor has. */
+    public static final int MAP_FOLDER = -1;
+
     public static final double USUAL_BUSY = 0.05;
 
     /** The code of one kind of thread in one process, which is quicker the more it has run. */
@@ -336,7 +339,7 @@ public final class SimNode implements Platform {
     /** One actor's folder. */
     @Override
     public SimDisk mapFolder() {
-        return disk(-1);
+        return disk(MAP_FOLDER);
     }
 
     public SimDisk disk(int slot) {

@@ -81,6 +81,7 @@ class CrashInAMigrationTest {
         private final OldFolders folders;
         private final SimNode node;
         private final boolean migrates;
+        private final int finalLevel;
         private final List<Long> syncsBefore;
         private long firstNewStep = Long.MAX_VALUE;
 
@@ -96,6 +97,9 @@ class CrashInAMigrationTest {
             // The node that wrote this one left its folder's mark at 5.
             folders.levels.replaceAll((name, level) -> release.endsWith("0.7.0") ? Level.SIX : level);
             migrates = folders.levelOf(node.name(), Level.ofThisRelease()).isAwaited();
+            int marked = folders.levels.get(node.name());
+            finalLevel = migrates ? Level.ofThisRelease() : marked;
+            nodes.clusterId = marked >= Level.SEVEN ? written.getCluster() : 0;
             syncsBefore = SLOTS.stream().map(slot -> node.disk(slot).syncs()).toList();
             nodes.world.network().tap((from, to, message) -> {
                 message.getCuts().getSteps().getStepsList().stream()
@@ -131,7 +135,7 @@ class CrashInAMigrationTest {
                 assertThat(tick).as("ticks until it has migrated").isLessThan(40);
                 nodes.world.runFor(millis(500));
             }
-            assertThat(folders.levels.values()).containsOnly(migrates ? Level.ofThisRelease() : Level.SIX);
+            assertThat(folders.levels.values()).containsOnly(finalLevel);
             List<StoredObject> objects = new ArrayList<>();
             WritePort.Export export = nodes.ports(node.name()).writes().export();
             ExportPart part;

@@ -22,8 +22,15 @@ import java.util.zip.ZipInputStream;
 /** The data folders that a release has left in an archive, on simulated disks, and the level that each is marked with. */
 final class OldFolders {
     private static final String IDENTITY = "identity";
-    private static final Map<String, Integer> SLOTS =
-            Map.of("agent", Address.AGENT, "sequencer", Address.SEQUENCER, "ledger", Address.LEDGER);
+    private static final Map<String, Integer> SLOTS = Map.of(
+            "agent",
+            Address.AGENT,
+            "sequencer",
+            Address.SEQUENCER,
+            "ledger",
+            Address.LEDGER,
+            "maps",
+            SimNode.MAP_FOLDER);
 
     /** By node. */
     final Map<String, Integer> levels = new TreeMap<>();

@@ -8,6 +8,7 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
@@ -23,6 +24,9 @@ import java.util.function.Consumer;
 /** Nodes with every role, each on a machine of its own, and calls that wait for their answers. */
 public final class WholeNodes {
     public final World world;
+
+    /** What the nodes get as {@code --cluster-id}, or 0. */
+    long clusterId;
 
     private final Operator operator = new Operator();
     private final Map<String, Node> nodes = new HashMap<>();
@@ -44,8 +48,17 @@ public final class WholeNodes {
     }
 
     public void start(String name, List<String> seeds, int hosts, Level level) {
-        var settings =
-                new NodeSettings(name, seeds, name + ":7000", name, "", hosts, EnumSet.allOf(NodeSettings.Role.class));
+        var settings = new NodeSettings(
+                name,
+                seeds,
+                name + ":7000",
+                name,
+                "",
+                hosts,
+                EnumSet.allOf(NodeSettings.Role.class),
+                clusterId,
+                Retention.DEFAULT,
+                false);
         nodes.put(name, operator.start(settings, world.node(name), level, () -> start(name, seeds, hosts, level)));
     }
 

@@ -52,7 +52,9 @@ class ReleasedLogsTest {
                 assertThat(copy.table.weight())
                         .as(place)
                         .isEqualTo(copies.get(0).table.weight());
-                assertThat(compared(copy.table)).as(place).isEqualTo(compared(copies.get(0).table));
+                assertThat(compared(copy.table, Level.SIX))
+                        .as(place)
+                        .isEqualTo(compared(copies.get(0).table, Level.SIX));
             }
         }
         assertThat(copies).hasSizeGreaterThan(1);
@@ -69,7 +71,8 @@ class ReleasedLogsTest {
                                 "copy %d at step %d",
                                 copies.indexOf(copy), each.step().getNumber())
                         .isEqualTo(each.digest());
-                assertThat(compared(copy.table)).isEqualTo(compared(copies.get(0).table));
+                int level = Math.max(Level.SIX, each.step().getLevel());
+                assertThat(compared(copy.table, level)).isEqualTo(compared(copies.get(0).table, level));
             }
             each.checkpoint().ifPresent(saved -> copies.add(saved.load(each.step())));
         }
@@ -77,8 +80,8 @@ class ReleasedLogsTest {
     }
 
     /** What the copies of a shard compare. */
-    private static long compared(Table table) {
-        try (var digest = new TableDigest(table, Level.SIX)) {
+    private static long compared(Table table, int level) {
+        try (var digest = new TableDigest(table, level)) {
             digest.advance(Integer.MAX_VALUE);
             return digest.value();
         }
