@@ -24,14 +24,11 @@ import java.util.function.LongSupplier;
  * it is asked first. It keeps only a few connections. A crowd goes to the others, so that the kernel's queue of new
  * connections does not overflow.
  *
- * <p>A connection stays on its loop, and nobody knows at first how much it will bring. So a node with cores for it spreads
- * even the first few. A small node keeps those on one loop, which spares it wake-ups.
+ * <p>A connection stays on its loop, and nobody knows at first how much it will bring. So even the first few are
+ * spread, but only over half of the loops, since each loop that has one is woken several times in every round.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     public static final int FEW_CONNECTIONS = 32;
-
-    /** A node with so few threads has no core for a second busy loop. */
-    private static final int FEW_THREADS = 2;
 
     private static final Comparator<Loop> BY_LOAD =
             Comparator.comparing(Loop::isBusy).thenComparingInt(Loop::connections);
@@ -78,7 +75,7 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
                 && !first.isBusy()
                 && loops.stream().noneMatch(Loop::isFlooded);
         return Collections.min(
-                calm ? loops.subList(0, threads <= FEW_THREADS ? 1 : threads) : loops.subList(1, loops.size()),
+                calm ? loops.subList(0, Math.max(1, threads / 2)) : loops.subList(1, loops.size()),
                 BY_LOAD);
     }
 

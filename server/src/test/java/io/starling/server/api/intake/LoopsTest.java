@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class LoopsTest {
     @ParameterizedTest(name = "with {0} threads, on {1}")
-    @CsvSource({"1,1", "2,1", "4,4"})
+    @CsvSource({"1,1", "2,1", "3,1", "4,2", "8,4"})
     void fourConnectionsAreSpreadOnlyOnALargeNode(int threads, int used) throws Exception {
         var loops = new Loops(threads, () -> 0);
         BlockingQueue<Thread> readers = new LinkedBlockingQueue<>();
