@@ -26,6 +26,7 @@ import java.util.function.LongSupplier;
  *
  * <p>A connection stays on its loop, and nobody knows at first how much it will bring. So even the first few are
  * spread, but only over half of the loops, since each loop that has one is woken several times in every round.
+ * See journal 1000.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     public static final int FEW_CONNECTIONS = 32;
@@ -75,8 +76,7 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
                 && !first.isBusy()
                 && loops.stream().noneMatch(Loop::isFlooded);
         return Collections.min(
-                calm ? loops.subList(0, Math.max(1, threads / 2)) : loops.subList(1, loops.size()),
-                BY_LOAD);
+                calm ? loops.subList(0, Math.max(1, threads / 2)) : loops.subList(1, loops.size()), BY_LOAD);
     }
 
     /** The bootstrap gets connections that have their loop already. */
