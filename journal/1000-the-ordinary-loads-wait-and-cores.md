@@ -34,7 +34,7 @@ So those three settings explain all of the wait that 0.7.0 did not have. Two run
 | | No bursts | 19.9 | 32 | 3.5 | 1.14 |
 | | Rounds of 8 ms | 15.2 | 27 | 5.1 | 1.24 |
 
-- **Helpers** come for each 1.5 ms again. The 4 ms of [901](901-how-many-helpers-a-host-takes.md) had never been timed at the full load. Entry 1010 has that change.
+- **Helpers** come for each 1.5 ms again. The 4 ms of [901](901-how-many-helpers.md) had never been timed at the full load. Entry 1010 has that change.
 - **Bursts stay.** They cost 1 to 3 ms, and the client took 0.1 to 0.3 cores more without them. The code without them is the parent of 011d6f2a.
 - **62% stays.** It is far better than 85%, and a lower limit gained nothing.
 
