@@ -14,7 +14,8 @@ public class Chart {
     /** Spans rise by at least this share in each ring, so that few are equal as floats. */
     private static final double LEAST_RISE = 1.0 / 256;
 
-    // A kept chart begins with a word of four counts. Its stops, its rings and its labels follow.
+    // A kept chart begins with a word of counts, and one with the stops' edges. Its stops, its rings and its labels follow.
+    private static final int HEAD_WORDS = 2;
     private static final int COUNT_BITS = 16;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
 
@@ -24,6 +25,9 @@ public class Chart {
     long[] stops = LongArrays.EMPTY_ARRAY;
 
     int stopCount;
+
+    /** A bit for the edge of each stop, by the edge's lowest bits. So few objects need the stops looked up in the map. */
+    long stopEdges;
 
     /** Before the first stands an empty one, which ends with the rider's own leg. */
     long[] rings = LongArrays.EMPTY_ARRAY;
@@ -53,7 +57,8 @@ public class Chart {
         stopCount = (int) kept[0] & COUNT_MASK;
         ringCount = (int) (kept[0] >> COUNT_BITS) & COUNT_MASK;
         labelMask = (int) (kept[0] >> (2 * COUNT_BITS));
-        stopsAt = 1;
+        stopEdges = kept[1];
+        stopsAt = HEAD_WORDS;
         ringsAt = stopsAt + stopCount;
         labelsAt = ringsAt + RING_WORDS * (ringCount + 1);
         known = bound(ringCount - 1);
@@ -68,15 +73,24 @@ public class Chart {
             arcs += Labels.costOf(word) <= most ? 1 : 0;
         }
         int mask = 2 * Integer.highestOneBit(arcs + arcs / 4 + 1) - 1;
-        int start = 1 + stopCount + RING_WORDS * (keptRings + 1);
+        int start = HEAD_WORDS + stopCount + RING_WORDS * (keptRings + 1);
         int length = start + mask + 1;
         long[] kept = spare.length >= length && spare.length <= 2 * length ? spare : new long[length];
         kept[0] = stopCount | (long) keptRings << COUNT_BITS | (long) mask << (2 * COUNT_BITS);
-        System.arraycopy(stops, 0, kept, 1, stopCount);
-        System.arraycopy(rings, 0, kept, 1 + stopCount, RING_WORDS * (keptRings + 1));
+        kept[1] = stopEdges;
+        System.arraycopy(stops, 0, kept, HEAD_WORDS, stopCount);
+        System.arraycopy(rings, 0, kept, HEAD_WORDS + stopCount, RING_WORDS * (keptRings + 1));
         Arrays.fill(kept, start, length, 0);
         Labels.copy(labels, most, kept, start, mask);
         return kept;
+    }
+
+    /** Reads what a kept chart has on an object's {@link Snap} into the processor's cache, and returns anything. */
+    public static long fetch(long[] kept, RoadMap map, long snap) {
+        int ringsAt = HEAD_WORDS + ((int) kept[0] & COUNT_MASK);
+        int labelsAt = ringsAt + RING_WORDS * (((int) (kept[0] >> COUNT_BITS) & COUNT_MASK) + 1);
+        int home = Labels.home((int) (kept[0] >> (2 * COUNT_BITS)), 2 * map.edgeOf(Snap.segment(snap)));
+        return kept[(ringsAt + labelsAt) / 2] + kept[labelsAt - 1] + kept[labelsAt + home];
     }
 
     /** How many are complete. */
@@ -153,7 +167,7 @@ public class Chart {
         if (least <= known) {
             least += metric.drive(arc, map.mm(arc) - Snap.mmAlong(snap, arc, map));
         }
-        for (int i = 0; i < stopCount; i++) {
+        for (int i = 0; (stopEdges >> (arc >> 1) & 1) != 0 && i < stopCount; i++) {
             long stop = stops[stopsAt + i];
             if (arcOf(stop, arc & 1) == arc) {
                 int ahead = Snap.mmAlong(stop, arc, map) - Snap.mmAlong(snap, arc, map);

@@ -8,11 +8,16 @@ final class Labels {
 
     /** The arc's word, or a free one. The table begins there, and has one word more than the mask. */
     static int find(long[] words, int start, int mask, int arc) {
-        int slot = HashCommon.mix(arc) & mask;
+        int slot = home(mask, arc);
         while (words[start + slot] != 0 && arcOf(words[start + slot]) != arc) {
             slot = (slot + 1) & mask;
         }
         return start + slot;
+    }
+
+    /** Where the search for an arc begins. The two arcs of an edge are neighbours. */
+    static int home(int mask, int arc) {
+        return (HashCommon.mix(arc >> 1) ^ (arc & 1)) & mask;
     }
 
     static long word(int arc, int cost) {

@@ -35,6 +35,12 @@ public final class RecentSnaps {
         return words[entryOf(place)] + words[entryOf(place) + WORDS - 1];
     }
 
+    /** Whether it has a snap of the place, for whichever heading. */
+    public boolean has(long place) {
+        int at = entryOf(place);
+        return (words[at + 1] ^ HashCommon.murmurHash3(words[at])) == place;
+    }
+
     private int entryOf(long place) {
         return WORDS * ((int) HashCommon.mix(place) & mask);
     }

@@ -60,6 +60,7 @@ public final class Tree extends Chart {
         metersPerLonE7 = other.metersPerLonE7;
         stops = other.stops.clone();
         stopCount = other.stopCount;
+        stopEdges = other.stopEdges;
         rings = other.rings.clone();
         ringCount = other.ringCount;
         labels = other.labels.clone();
@@ -114,7 +115,9 @@ public final class Tree extends Chart {
         radiusMeters = Math.min(metric.farthestMeters(leg), 1 + (stops.length == 0 ? 0 : Snap.legMm(stops[0]) / 990.0));
         rings[0] = withMeters(leg - 1, radiusMeters);
         stopCount = stops.length;
+        stopEdges = 0;
         for (long stop : stops) {
+            stopEdges |= 1L << map.edgeOf(Snap.segment(stop));
             for (int way = 0; way < 2; way++) {
                 int arc = arcOf(stop, way);
                 if (Snap.goes(stop, way)) {

@@ -1,6 +1,5 @@
 package io.starling.index.queries;
 
-import io.starling.index.store.Prefetch;
 import io.starling.roads.Metric;
 import java.util.Arrays;
 import java.util.Objects;
@@ -9,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 /** All that the usual turn of a query by road needs, by the query's number. So it meets neither the query nor a tree. */
 final class Charts {
     static final long[] NONE = {};
-
-    private static final int MOST_FETCHED_WORDS = 32;
 
     private long[][] kept = {};
     private @Nullable Metric[] metrics = {};
@@ -49,22 +46,5 @@ final class Charts {
 
     MapUsers users(int number) {
         return Objects.requireNonNull(users[number]);
-    }
-
-    /** Reads these queries' charts into the cache, and for each the snap of one place. */
-    void fetch(int[] numbers, long[] places, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += kept[numbers[i]].length;
-        }
-        for (int i = 0; i < count; i++) {
-            sum += users(numbers[i]).snaps.fetch(places[i]);
-        }
-        for (int i = 0; i < count; i++) {
-            long[] chart = kept[numbers[i]];
-            int last = Math.min(chart.length, MOST_FETCHED_WORDS) - 1;
-            sum += last < 0 ? 0 : chart[last / 3] + chart[2 * last / 3] + chart[last];
-        }
-        Prefetch.keep(sum);
     }
 }

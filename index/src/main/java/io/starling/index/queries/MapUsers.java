@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** What a region's queries on one map share. It lasts as long as any of them. */
 final class MapUsers {
-    private static final int SNAPS_PER_QUERY = 4;
+    private static final int SNAPS_PER_QUERY = 16;
     private static final int LEAST_SNAPS = 32;
 
     final Room room;

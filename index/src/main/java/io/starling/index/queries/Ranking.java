@@ -258,12 +258,15 @@ final class Ranking implements ChangeWriter.Ruler {
         setGuard(row, Float.intBitsToFloat(Packed.high(rows.words[end(row) - 1])));
     }
 
+    /** If not, the place is too far for a candidate by the great circle. */
+    boolean mayReach(int row, long place) {
+        double cosLat = Double.longBitsToDouble(rows.words[row + COS_LAT]);
+        return RoadTools.leastMeters(centre(row), cosLat, place) <= reachMeters(row);
+    }
+
     /** It is infinite for an object that is too far to be a candidate, since no span is below the great circle. */
     private double span(int row, long place, long motion) {
-        long centre = centre(row);
-        double cosLat = Double.longBitsToDouble(rows.words[row + COS_LAT]);
-        if (Sphere.meters(Place.lon(centre), Place.lat(centre), cosLat, Place.lon(place), Place.lat(place))
-                > reachMeters(row)) {
+        if (!mayReach(row, place)) {
             return Double.POSITIVE_INFINITY;
         }
         int number = rows.number(row);

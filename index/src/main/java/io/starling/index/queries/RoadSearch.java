@@ -161,7 +161,7 @@ final class RoadSearch {
             } else if (settlement.screening.admits(query, slot)) {
                 slots.add(slot);
                 snaps.add(UNSNAPPED);
-                meters.add(Math.nextDown((float) query.metersTo(fleet.table.place(slot))));
+                meters.add(Math.nextDown((float) RoadTools.leastMeters(query.place(), query.cosLat, fleet.table.place(slot))));
             }
         }
         hasBetterPlan = mismatches > 0 && errands.onMismatches(query, mismatchedSet, mismatches);

@@ -20,11 +20,11 @@ final class Turns {
     private final NearestUpkeep nearest;
     private final AreaUpkeep areas;
     private final Errands errands;
+    private final RoadFetcher roads;
 
     // Of the present batch.
     private final int[] batchRows = new int[BATCH];
     private final IntArrayList lines = new IntArrayList();
-    private long[] places = {};
 
     Turns(Settlement settlement, QueryGrids plans, Errands errands, NearestUpkeep nearest, AreaUpkeep areas) {
         this.settlement = settlement;
@@ -34,6 +34,7 @@ final class Turns {
         this.errands = errands;
         table = settlement.table;
         rows = table.rows;
+        roads = new RoadFetcher(settlement);
     }
 
     /** Takes those in this range of the queries that are awake. */
@@ -65,7 +66,7 @@ final class Turns {
         fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
         fetchExclusions(hits, from, count);
         if (table.byRoad > 0) {
-            fetchCharts(hits, from, count);
+            roads.fetch(hits, from, batchRows, count);
         }
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
@@ -114,20 +115,6 @@ final class Turns {
         }
         Prefetch.keep(sum);
         settlement.fleet.ids.fetch(lines.elements(), lines.size());
-    }
-
-    /** With them come the snaps of the first objects that will be measured. Only in short loops do the misses overlap. */
-    private void fetchCharts(Hits hits, int from, int count) {
-        places = places.length < count ? new long[BATCH] : places;
-        lines.clear();
-        for (int i = 0; i < count; i++) {
-            int hit = hits.peek(hits.awake(from + i));
-            if (table.ranking.isByRoad(batchRows[i]) && hit != Hits.END) {
-                places[lines.size()] = settlement.fleet.log.place(hits.change(hit));
-                lines.add(rows.number(batchRows[i]));
-            }
-        }
-        table.charts.fetch(lines.elements(), places, lines.size());
     }
 
     /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */
