@@ -84,6 +84,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--batch", paramLabel = "N", description = "Ask the one-shot queries N at a time, at one snapshot.")
     private int batch = 1;
 
+    /**
+     * It checks answers while every query by road starts again on another map. It is off because those starts are no part of the
+     * standard load, and raise its waits. Turn it on after a change to maps or to plans by road. See journal/931.
+     */
     @Option(names = "--replace-map", description = "By road: put another map after a third of the measured time.")
     private boolean replaceMap;
 

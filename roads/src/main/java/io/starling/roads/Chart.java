@@ -85,14 +85,6 @@ public class Chart {
         return kept;
     }
 
-    /** Reads what a kept chart has on an object's {@link Snap} into the processor's cache, and returns anything. */
-    public static long fetch(long[] kept, RoadMap map, long snap) {
-        int ringsAt = HEAD_WORDS + ((int) kept[0] & COUNT_MASK);
-        int labelsAt = ringsAt + RING_WORDS * (((int) (kept[0] >> COUNT_BITS) & COUNT_MASK) + 1);
-        int home = Labels.home((int) (kept[0] >> (2 * COUNT_BITS)), 2 * map.edgeOf(Snap.segment(snap)));
-        return kept[(ringsAt + labelsAt) / 2] + kept[labelsAt - 1] + kept[labelsAt + home];
-    }
-
     /** How many are complete. */
     public final int rings() {
         return ringCount;

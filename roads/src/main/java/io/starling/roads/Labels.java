@@ -8,16 +8,11 @@ final class Labels {
 
     /** The arc's word, or a free one. The table begins there, and has one word more than the mask. */
     static int find(long[] words, int start, int mask, int arc) {
-        int slot = home(mask, arc);
+        int slot = HashCommon.mix(arc) & mask;
         while (words[start + slot] != 0 && arcOf(words[start + slot]) != arc) {
             slot = (slot + 1) & mask;
         }
         return start + slot;
-    }
-
-    /** Where the search for an arc begins. The two arcs of an edge are neighbours. */
-    static int home(int mask, int arc) {
-        return (HashCommon.mix(arc >> 1) ^ (arc & 1)) & mask;
     }
 
     static long word(int arc, int cost) {
@@ -38,7 +33,7 @@ final class Labels {
         }
     }
 
-    private static int arcOf(long word) {
+    static int arcOf(long word) {
         return (int) word - 1;
     }
 }

@@ -4,8 +4,8 @@ import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * Remembers where objects have lately joined one map's roads, since many queries measure the same object. An entry is found by the
- * place and the heading, so none is ever outdated.
+ * Remembers where objects have lately joined one map's roads, since many queries measure the same object. An entry is found by a
+ * number of the object, so that its next report replaces it. It counts only for the same place and heading, so none is ever outdated.
  *
  * <p>Threads share it without a lock. Place and heading are stored mixed with the snap, so that the words of two entries do not
  * pass for one.
@@ -30,27 +30,33 @@ public final class RecentSnaps {
         return (long) Long.BYTES * words.length;
     }
 
-    /** Reads the place's entry into the processor's cache, and returns anything. */
-    public long fetch(long place) {
-        return words[entryOf(place)] + words[entryOf(place) + WORDS - 1];
+    /** Reads the object's entry into the processor's cache, and returns anything. */
+    public long fetch(int object) {
+        return words[entryOf(object)] + words[entryOf(object) + WORDS - 1];
     }
 
-    /** Whether it has a snap of the place, for whichever heading. */
-    public boolean has(long place) {
-        int at = entryOf(place);
+    /** The same for the road that the entry names. */
+    public long fetchRoad(int object, RoadMap map) {
+        long snap = words[entryOf(object)];
+        return snap == Snap.NONE ? 0 : map.edgeOf(Snap.segment(snap));
+    }
+
+    /** Whether it has the object's snap at this place, for whichever heading. */
+    public boolean has(int object, long place) {
+        int at = entryOf(object);
         return (words[at + 1] ^ HashCommon.murmurHash3(words[at])) == place;
     }
 
-    private int entryOf(long place) {
-        return WORDS * ((int) HashCommon.mix(place) & mask);
+    private int entryOf(int object) {
+        return WORDS * (object & mask);
     }
 
     /** As {@link Snapper#ofObject}. */
-    public long ofObject(Snapper snapper, long place, int speedMicros, int headingE7) {
+    public long ofObject(Snapper snapper, int object, long place, int speedMicros, int headingE7) {
         // An entry that was never written has no such bit.
         long heading =
                 1L << Integer.SIZE | Integer.toUnsignedLong(Snapper.heading(snapper.map, speedMicros, headingE7));
-        int at = entryOf(place);
+        int at = entryOf(object);
         long snap = words[at];
         long mixed = HashCommon.murmurHash3(snap);
         if ((words[at + 1] ^ mixed) == place && (words[at + 2] ^ mixed) == heading) {

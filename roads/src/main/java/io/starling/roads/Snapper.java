@@ -2,8 +2,6 @@ package io.starling.roads;
 
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Trig;
-import io.starling.model.geo.Place;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -23,9 +21,6 @@ public final class Snapper {
     private static final int HEADING_UNIT = 1 << 14;
     private static final long NOTHING = Long.MAX_VALUE;
 
-    private static final int CORNERS = 4;
-    private static final int MOST_FETCHED = 16;
-
     public final RoadMap map;
 
     // The place, and the way that it is heading, which is zero if that does not count.
@@ -43,7 +38,6 @@ public final class Snapper {
     private final LongArrayList tied = new LongArrayList(0);
 
     private boolean rider;
-    private int[] fetched = {};
 
     private static final class Best {
         long square;
@@ -98,48 +92,6 @@ public final class Snapper {
         tied.clear();
         search(atLonE7, atLatE7);
         return tied.size() == spare.length ? tied.toArray(spare) : tied.toLongArray();
-    }
-
-    /**
-     * Reads what these places' snaps will mostly need into the processor's cache, and returns anything. Each pass follows one
-     * reference, so that its misses overlap.
-     */
-    public long fetch(long[] places, int count) {
-        fetched = IntArrays.ensureCapacity(fetched, CORNERS * count, 0);
-        Layout layout = map.layout;
-        int cells = 0;
-        for (int i = 0; i < count; i++) {
-            int west = (Place.lon(places[i]) - 2 * FIRST_REACH_E7) >> Layout.CELL_SHIFT;
-            int south = (Place.lat(places[i]) - FIRST_REACH_E7) >> Layout.CELL_SHIFT;
-            for (int column = (Place.lon(places[i]) + 2 * FIRST_REACH_E7) >> Layout.CELL_SHIFT; column >= west; column--) {
-                for (int row = (Place.lat(places[i]) + FIRST_REACH_E7) >> Layout.CELL_SHIFT; row >= south; row--) {
-                    fetched[cells++] = layout.cell(layout.homeSlot(column, row));
-                }
-            }
-        }
-        long sum = 0;
-        for (int i = 0; i < cells; i++) {
-            sum += map.word(fetched[i] + Layout.CELL_END);
-        }
-        for (int i = 0; i < cells; i++) {
-            sum += map.word(layout.listing(map.word(fetched[i] + Layout.CELL_END) - 1));
-        }
-        int end = cells;
-        for (int i = 0; i < cells; i++) {
-            int first = map.word(fetched[i] + Layout.CELL_FIRST);
-            int listed = Math.min(MOST_FETCHED, map.word(fetched[i] + Layout.CELL_END) - first);
-            fetched = IntArrays.grow(fetched, end + listed);
-            for (int at = first; at < first + listed; at++) {
-                fetched[end++] = map.word(layout.listing(at));
-            }
-        }
-        for (int i = cells; i < end; i++) {
-            sum += map.word(layout.segment(fetched[i])) + map.word(layout.segment(fetched[i]) + Layout.SEGMENT_MM);
-        }
-        for (int i = cells; i < end; i++) {
-            sum += map.pace(2 * map.edgeOf(fetched[i]));
-        }
-        return sum;
     }
 
     /** Reads ever wider boxes of cells, until no segment outside can win. */

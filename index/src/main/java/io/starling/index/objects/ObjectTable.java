@@ -42,6 +42,15 @@ public final class ObjectTable {
         Prefetch.keep(sum);
     }
 
+    /** With them come their labels and motions. */
+    public void fetchPlaces(int[] slots, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += place(slots[i]) + motion(slots[i]);
+        }
+        Prefetch.keep(sum);
+    }
+
     public void fetchMotions(int[] slots, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {

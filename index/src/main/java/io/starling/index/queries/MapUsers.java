@@ -13,10 +13,12 @@ final class MapUsers {
     private static final int LEAST_SNAPS = 32;
 
     final Room room;
+    /** That of the newest query. */
+    Metric metric;
+
     RecentSnaps snaps = new RecentSnaps(LEAST_SNAPS);
 
     private final Map<Long, MapUsers> all;
-    private Metric metric;
     private int queries;
 
     private MapUsers(Map<Long, MapUsers> all, Metric metric, Room room) {

@@ -167,17 +167,17 @@ final class Ranking implements ChangeWriter.Ruler {
 
     @Override
     public double meters(int row, int slot) {
-        return meters(row, table.place(slot), table.motion(slot));
+        return meters(row, slot, table.place(slot), table.motion(slot));
     }
 
     /** Returns the distance to where the object counts as being. */
-    double meters(int row, long place, long motion) {
+    double meters(int row, int slot, long place, long motion) {
         long[] words = rows.words;
         double lonE7 = Place.lon(place);
         double latE7 = Place.lat(place);
         if (heedsMotion(row)) {
             if (isByRoad(row)) {
-                return span(row, place, motion);
+                return span(row, slot, place, motion);
             }
             Motion.project(place, motion, Double.longBitsToDouble(words[row + SECONDS]), projection);
             lonE7 = projection.lonE7();
@@ -259,20 +259,20 @@ final class Ranking implements ChangeWriter.Ruler {
     }
 
     /** If not, the place is too far for a candidate by the great circle. */
-    boolean mayReach(int row, long place) {
+    private boolean mayReach(int row, long place) {
         double cosLat = Double.longBitsToDouble(rows.words[row + COS_LAT]);
         return RoadTools.leastMeters(centre(row), cosLat, place) <= reachMeters(row);
     }
 
     /** It is infinite for an object that is too far to be a candidate, since no span is below the great circle. */
-    private double span(int row, long place, long motion) {
+    private double span(int row, int slot, long place, long motion) {
         if (!mayReach(row, place)) {
             return Double.POSITIVE_INFINITY;
         }
         int number = rows.number(row);
         Metric metric = charts.metric(number);
         RoadTools own = tools(metric);
-        long snap = own.snap(metric, charts.users(number), place, motion);
+        long snap = own.snap(charts.users(number), slot, place, motion);
         if (snap == Snap.NONE) {
             return Double.POSITIVE_INFINITY;
         }

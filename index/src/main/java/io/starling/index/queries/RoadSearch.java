@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class RoadSearch {
     // The prices of work, in nanoseconds.
     private static final int ARC_NANOS = 200;
+    private static final int KNOWN_SNAP_NANOS = 200;
     private static final int SNAP_NANOS = 1_000;
     private static final int COST_NANOS = 50;
 
@@ -70,6 +71,8 @@ final class RoadSearch {
         ruler.coversLimit = query.limitMeters <= Spans.LEAST;
         RoadTools tools = ranking.tools(ruler.metric);
         int rings = takeRings(query, ruler, tools);
+        ruler.findArcsWithin(ranking.guard(query.row), rings > 0 && !hasBetterPlan);
+        errands.onRoadsSearched(query, ruler);
         ruler.rest(tools, Math.max(0, rings));
         ruler.fellShort = false;
         slots.clear();
@@ -148,7 +151,7 @@ final class RoadSearch {
         }
         read.clear();
         cells.collect(leaves.leaf(), read);
-        fleet.table.fetch(read.elements(), read.size());
+        fleet.table.fetchPlaces(read.elements(), read.size());
         settlement.budget.spend((long) Settlement.OBJECT_NANOS * read.size());
         int mismatches = 0;
         int mismatchedSet = 0;
@@ -171,10 +174,16 @@ final class RoadSearch {
     /** Offers the ranking those from this position on that lie in the ring. No object beyond its span needs a snap yet. */
     private void rank(NearestQuery query, RoadRuler ruler, Tree tree, int ring, double span, int from) {
         settlement.budget.spend((long) COST_NANOS * (slots.size() - from));
+        double near = Math.min(span, ranking.reachMeters(query.row));
         long fetched = 0;
         for (int i = from; i < slots.size(); i++) {
-            if (snaps.getLong(i) == UNSNAPPED && meters.getFloat(i) <= span) {
-                fetched += ruler.users.snaps.fetch(fleet.table.place(slots.getInt(i)));
+            if (snaps.getLong(i) == UNSNAPPED && meters.getFloat(i) <= near) {
+                fetched += ruler.users.snaps.fetch(slots.getInt(i));
+            }
+        }
+        for (int i = from; i < slots.size(); i++) {
+            if (snaps.getLong(i) == UNSNAPPED && meters.getFloat(i) <= near) {
+                fetched += ruler.users.snaps.fetchRoad(slots.getInt(i), ruler.metric.map);
             }
         }
         Prefetch.keep(fetched);
@@ -208,10 +217,10 @@ final class RoadSearch {
         if (lastSlot == Ranking.NONE
                 || fleet.table.place(lastSlot) != fleet.table.place(slot)
                 || !Motion.areAlike(fleet.table.motion(lastSlot), fleet.table.motion(slot))) {
-            settlement.budget.spend(SNAP_NANOS);
+            settlement.budget.spend(ruler.users.snaps.has(slot, fleet.table.place(slot)) ? KNOWN_SNAP_NANOS : SNAP_NANOS);
             lastSlot = slot;
             lastSnap = ranking.tools(ruler.metric)
-                    .snap(ruler.metric, ruler.users, fleet.table.place(slot), fleet.table.motion(slot));
+                    .snap(ruler.users, slot, fleet.table.place(slot), fleet.table.motion(slot));
         }
         return lastSnap;
     }

@@ -59,11 +59,11 @@ final class RoadTools {
     }
 
     /** Returns a {@link Snap}. */
-    long snap(Metric metric, MapUsers users, long place, long motion) {
-        return users.snaps.ofObject(snapperOf(metric.map), place, Motion.speedMicros(motion), Motion.headingE7(motion));
+    long snap(MapUsers users, int slot, long place, long motion) {
+        return users.snaps.ofObject(snapperOf(users.metric.map), slot, place, Motion.speedMicros(motion), Motion.headingE7(motion));
     }
 
-    Snapper snapperOf(RoadMap map) {
+    private Snapper snapperOf(RoadMap map) {
         if (snapper.map.hash() != map.hash()) {
             snapper = new Snapper(map);
         }

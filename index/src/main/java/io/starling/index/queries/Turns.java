@@ -20,11 +20,11 @@ final class Turns {
     private final NearestUpkeep nearest;
     private final AreaUpkeep areas;
     private final Errands errands;
-    private final RoadFetcher roads;
 
     // Of the present batch.
     private final int[] batchRows = new int[BATCH];
     private final IntArrayList lines = new IntArrayList();
+    private int[] slots = {};
 
     Turns(Settlement settlement, QueryGrids plans, Errands errands, NearestUpkeep nearest, AreaUpkeep areas) {
         this.settlement = settlement;
@@ -34,7 +34,6 @@ final class Turns {
         this.errands = errands;
         table = settlement.table;
         rows = table.rows;
-        roads = new RoadFetcher(settlement);
     }
 
     /** Takes those in this range of the queries that are awake. */
@@ -66,7 +65,7 @@ final class Turns {
         fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
         fetchExclusions(hits, from, count);
         if (table.byRoad > 0) {
-            roads.fetch(hits, from, batchRows, count);
+            fetchCharts(hits, from, count);
         }
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
@@ -115,6 +114,20 @@ final class Turns {
         }
         Prefetch.keep(sum);
         settlement.fleet.ids.fetch(lines.elements(), lines.size());
+    }
+
+    /** With them come the snaps of the first objects that will be measured. Only in short loops do the misses overlap. */
+    private void fetchCharts(Hits hits, int from, int count) {
+        slots = slots.length < count ? new int[BATCH] : slots;
+        lines.clear();
+        for (int i = 0; i < count; i++) {
+            int hit = hits.peek(hits.awake(from + i));
+            if (table.ranking.isByRoad(batchRows[i]) && hit != Hits.END) {
+                slots[lines.size()] = settlement.fleet.log.slot(hits.change(hit));
+                lines.add(rows.number(batchRows[i]));
+            }
+        }
+        table.charts.fetch(lines.elements(), slots, lines.size());
     }
 
     /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */
