@@ -14,7 +14,8 @@ public class Chart {
     /** Spans rise by at least this share in each ring, so that few are equal as floats. */
     private static final double LEAST_RISE = 1.0 / 256;
 
-    // A kept chart begins with a word of counts, and one with the stops' edges. Its stops, its rings and its labels follow.
+    // A kept chart begins with a word of counts, and one with the stops' edges. Its stops, its rings and its labels
+    // follow.
     private static final int HEAD_WORDS = 2;
     private static final int COUNT_BITS = 16;
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;

@@ -33,7 +33,7 @@ final class Labels {
         }
     }
 
-    static int arcOf(long word) {
+    private static int arcOf(long word) {
         return (int) word - 1;
     }
 }

@@ -5,7 +5,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * Remembers where objects have lately joined one map's roads, since many queries measure the same object. An entry is found by a
- * number of the object, so that its next report replaces it. It counts only for the same place and heading, so none is ever outdated.
+ * number of the object, so that a report replaces that object's snap and no other's. It counts only for the same place and heading,
+ * so none is ever outdated.
  *
  * <p>Threads share it without a lock. Place and heading are stored mixed with the snap, so that the words of two entries do not
  * pass for one.
@@ -39,12 +40,6 @@ public final class RecentSnaps {
     public long fetchRoad(int object, RoadMap map) {
         long snap = words[entryOf(object)];
         return snap == Snap.NONE ? 0 : map.edgeOf(Snap.segment(snap));
-    }
-
-    /** Whether it has the object's snap at this place, for whichever heading. */
-    public boolean has(int object, long place) {
-        int at = entryOf(object);
-        return (words[at + 1] ^ HashCommon.murmurHash3(words[at])) == place;
     }
 
     private int entryOf(int object) {

@@ -132,19 +132,6 @@ public final class Tree extends Chart {
         return arcs;
     }
 
-    /** Adds to an {@link ArcFilter} every arc on which a known cost can have a span that, as a float, is at most this. */
-    public void addArcsWithin(float span, long[] filter) {
-        for (long stop : stops) {
-            ArcFilter.add(filter, arcOf(stop, 0));
-            ArcFilter.add(filter, arcOf(stop, 1));
-        }
-        for (long word : labels) {
-            if (Labels.costOf(word) <= known && (float) span(Labels.costOf(word)) <= span) {
-                ArcFilter.add(filter, Labels.arcOf(word));
-            }
-        }
-    }
-
     public long bytes() {
         return BYTES + (long) Long.BYTES * (labels.length + waiting.length + fringe.length + rings.length);
     }

@@ -78,14 +78,6 @@ final class Errands {
         }
     }
 
-    void onRoadsSearched(NearestQuery query, RoadRuler ruler) {
-        if (settlement.isShared()) {
-            deferred.add(() -> plans.roads.update(query, ruler));
-        } else {
-            plans.roads.update(query, ruler);
-        }
-    }
-
     /** @param followed false if the query has said that it is put off */
     void afterTurn(int row, boolean followed) {
         if (!settlement.isShared()) {

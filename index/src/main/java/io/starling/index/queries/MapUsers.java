@@ -9,7 +9,9 @@ import java.util.Map;
 
 /** What a region's queries on one map share. It lasts as long as any of them. */
 final class MapUsers {
+    /** With so many, each object of a usual region has an entry of its own. */
     private static final int SNAPS_PER_QUERY = 16;
+
     private static final int LEAST_SNAPS = 32;
 
     final Room room;

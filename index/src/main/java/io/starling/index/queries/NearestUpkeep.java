@@ -11,9 +11,6 @@ final class NearestUpkeep {
     /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than all of them. */
     static final int HITS_PER_CANDIDATE = 3;
 
-    /** A search by road reads ten times as many objects. */
-    private static final int ROAD_HITS_PER_CANDIDATE = 5 * HITS_PER_CANDIDATE;
-
     /**
      * So many hits from beyond a guard cost about as much as a listing. The query that has the last is listed tightly, so
      * each is as likely to be as it has wasted. A little slack holds thousands of objects if a crowd begins at the guard.
@@ -53,8 +50,7 @@ final class NearestUpkeep {
     boolean follow(int row, int ticket, Hits hits) {
         int members = ranking.members(row);
         float guard = ranking.guard(row);
-        int perCandidate = ranking.isByRoad(row) ? ROAD_HITS_PER_CANDIDATE : HITS_PER_CANDIDATE;
-        int count = takeChanges(ticket, hits, perCandidate * ranking.room(row));
+        int count = takeChanges(ticket, hits, HITS_PER_CANDIDATE * ranking.room(row));
         if (count > 0 && ranking.isByRoad(row)) {
             settlement.countRoadHits(count);
         }

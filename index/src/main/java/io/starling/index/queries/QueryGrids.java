@@ -42,7 +42,6 @@ final class QueryGrids {
     final Hits nearestHits;
     final Hits areaHits;
     final Alarms alarms;
-    final RoadSieve roads;
 
     private final Settlement settlement;
     private final QueryTable table;
@@ -103,7 +102,6 @@ final class QueryGrids {
         labelFetcher = new LabelFetcher(fleet.labels);
         piles = new PileSieve(settlement, cells.covers, tickets);
         ranges = new RangeSieve(settlement, this);
-        roads = new RoadSieve(fleet.log, table.ranking);
         IntConsumer sift = first -> {
             siftNearest();
             ranges.sift(areaHits, first);
@@ -181,9 +179,6 @@ final class QueryGrids {
     /** It comes after each batch of changes, while their values are in the cache. */
     private void siftNearest() {
         ranges.sift(nearestHits, siftedNearest);
-        if (table.byRoad > 0) {
-            roads.sift(nearestHits, siftedNearest);
-        }
         siftedNearest = nearestHits.size();
     }
 
@@ -282,7 +277,6 @@ final class QueryGrids {
             listings.cancel(query.ticket);
             tickets.cancel(query.ticket);
             ranges.remove(query.ticket);
-            roads.remove(query.ticket);
             query.listedMeters = RegionQuery.UNLISTED;
         }
     }
@@ -300,9 +294,6 @@ final class QueryGrids {
         tickets.accept(ticket, query.row);
         if (query.filter.hasRanges) {
             ranges.add(ticket, query.filter, !query.testsTags);
-        }
-        if (query instanceof NearestQuery near && near.road != null) {
-            roads.update(near, near.road);
         }
         if (!listings.list(ticket, query.plan)) {
             refuse.accept(query);

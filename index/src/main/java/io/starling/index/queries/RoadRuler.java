@@ -1,11 +1,9 @@
 package io.starling.index.queries;
 
 import io.starling.model.geo.Place;
-import io.starling.roads.ArcFilter;
 import io.starling.roads.Metric;
 import io.starling.roads.Spans;
 import io.starling.roads.Tree;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +30,6 @@ final class RoadRuler {
 
     /** Since that search, it has met an object without one. */
     boolean fellShort;
-
-    /** Whether the last search has found all the arcs on which a candidate can be. */
-    boolean knowsArcs;
-
-    final long[] arcsWithinGuard = new long[ArcFilter.WORDS];
 
     private final Charts charts;
     private final int number;
@@ -105,16 +98,6 @@ final class RoadRuler {
         }
         shared = false;
         tree = null;
-    }
-
-    /** Before it rests. A large tree would fill the filter. */
-    void findArcsWithin(float guard, boolean complete) {
-        Tree own = tree();
-        knowsArcs = complete && own != null && (guard != Ranking.SEES_ALL || coversLimit) && !isLarge();
-        Arrays.fill(arcsWithinGuard, 0);
-        if (own != null && knowsArcs) {
-            own.addArcsWithin(guard, arcsWithinGuard);
-        }
     }
 
     /** Ends a search that has used so many rings, or none if it must be run again. */

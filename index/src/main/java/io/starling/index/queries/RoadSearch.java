@@ -21,7 +21,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 final class RoadSearch {
     // The prices of work, in nanoseconds.
     private static final int ARC_NANOS = 200;
-    private static final int KNOWN_SNAP_NANOS = 200;
     private static final int SNAP_NANOS = 1_000;
     private static final int COST_NANOS = 50;
 
@@ -71,8 +70,6 @@ final class RoadSearch {
         ruler.coversLimit = query.limitMeters <= Spans.LEAST;
         RoadTools tools = ranking.tools(ruler.metric);
         int rings = takeRings(query, ruler, tools);
-        ruler.findArcsWithin(ranking.guard(query.row), rings > 0 && !hasBetterPlan);
-        errands.onRoadsSearched(query, ruler);
         ruler.rest(tools, Math.max(0, rings));
         ruler.fellShort = false;
         slots.clear();
@@ -164,7 +161,8 @@ final class RoadSearch {
             } else if (settlement.screening.admits(query, slot)) {
                 slots.add(slot);
                 snaps.add(UNSNAPPED);
-                meters.add(Math.nextDown((float) RoadTools.leastMeters(query.place(), query.cosLat, fleet.table.place(slot))));
+                meters.add(Math.nextDown(
+                        (float) RoadTools.leastMeters(query.place(), query.cosLat, fleet.table.place(slot))));
             }
         }
         hasBetterPlan = mismatches > 0 && errands.onMismatches(query, mismatchedSet, mismatches);
@@ -217,7 +215,7 @@ final class RoadSearch {
         if (lastSlot == Ranking.NONE
                 || fleet.table.place(lastSlot) != fleet.table.place(slot)
                 || !Motion.areAlike(fleet.table.motion(lastSlot), fleet.table.motion(slot))) {
-            settlement.budget.spend(ruler.users.snaps.has(slot, fleet.table.place(slot)) ? KNOWN_SNAP_NANOS : SNAP_NANOS);
+            settlement.budget.spend(SNAP_NANOS);
             lastSlot = slot;
             lastSnap = ranking.tools(ruler.metric)
                     .snap(ruler.users, slot, fleet.table.place(slot), fleet.table.motion(slot));

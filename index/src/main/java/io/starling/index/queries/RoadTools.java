@@ -35,7 +35,9 @@ final class RoadTools {
             return Sphere.meters(Place.lon(centre), Place.lat(centre), cosLat, Place.lon(place), Place.lat(place));
         }
         // The haversine, in which the place's cosine is at most so much below the centre's.
-        return SMALL_SINE * Sphere.RADIUS_METERS * Math.sqrt(north * north + cosLat * Math.abs(cosLat - north) * east * east);
+        return SMALL_SINE
+                * Sphere.RADIUS_METERS
+                * Math.sqrt(north * north + cosLat * Math.max(0, cosLat - north) * east * east);
     }
 
     /** Uses the old tree's memory, or else its own. */
@@ -60,7 +62,8 @@ final class RoadTools {
 
     /** Returns a {@link Snap}. */
     long snap(MapUsers users, int slot, long place, long motion) {
-        return users.snaps.ofObject(snapperOf(users.metric.map), slot, place, Motion.speedMicros(motion), Motion.headingE7(motion));
+        return users.snaps.ofObject(
+                snapperOf(users.metric.map), slot, place, Motion.speedMicros(motion), Motion.headingE7(motion));
     }
 
     private Snapper snapperOf(RoadMap map) {
