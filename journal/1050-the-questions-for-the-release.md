@@ -8,3 +8,7 @@ One machine carries about twice the full load and has no links, so it cannot ans
 2. On the code of the release, what is the highest density that they keep fresh, with every object counted? What does the silent loss of a machine of each role cost there?
 
 The goal names 45 machines, so no smaller cluster will do. The bench gets 20 with six cores, and one more checks the records.
+
+The first three runs raised a further question, for the same 45 machines:
+
+3. Healthy gateways rested in place of starved ones, since a node that stands by was linked to them. What does mending that gain? And do longer rounds, with fewer wake-ups, help on machines that lose CPU? One cluster takes three lengths in turn, so that all meet the same steal.

@@ -221,6 +221,9 @@ public final class Directory {
             boolean wanted = isWanted(gateway.server) || inUse.contains(gateway);
             if (wanted && !gateway.answering && backoff.allows(gateway.address, now)) {
                 check(gateway);
+            } else if (gateway.server.retiring && !gateway.probing && !inUse.contains(gateway)) {
+                // Even an idle connection to a node that stands by makes every subscriber's proof of freshness later.
+                gateway.hangUp();
             }
         }
         if (anyAnswers() && now - polledNanos >= pollNanos) {

@@ -96,16 +96,21 @@ public final class Gateway {
         }
     }
 
+    /** Closes the connection for calls once those under way have finished. */
+    void hangUp() {
+        if (channel != null) {
+            channel.shutdown();
+            channel = null;
+        }
+    }
+
     /**
      * Lets the calls under way finish, and sends the questions elsewhere. The next call connects anew, whatever gRPC's
      * own back-off would say.
      */
     void disconnect() {
         connection++;
-        if (channel != null) {
-            channel.shutdown();
-            channel = null;
-        }
+        hangUp();
         AskLink old = askLink;
         askLink = null;
         if (old != null) {

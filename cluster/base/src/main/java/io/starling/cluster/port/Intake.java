@@ -11,6 +11,11 @@ public interface Intake {
      */
     long handedNanos();
 
+    /** How far that is kept back for writes that may be on their way from a node that stands by. This node is no slower for it. */
+    default long allowanceNanos() {
+        return 0;
+    }
+
     /** Nothing that is handed over from now on leaves the gateway before this time, so it need not be hurried. */
     default void expectBeat(long nanos) {}
 

@@ -199,11 +199,10 @@ public final class TicketBook {
         return pages.isEmpty() && (sleepers.contains(wake) || sleepers.add(wake));
     }
 
-    /** Adds the tickets to a word, whose age so far is that of the unread writes. */
+    /** Adds the tickets to a word, whose ages so far are those of the unread writes. */
     synchronized void describe(Word.Builder word) {
         long now = word.getSaidNanos();
         dropLapsed(now);
-        word.setOpenAgeNanos(word.getAgeNanos());
         pages.forEach((space, page) -> {
             word.setOpenAgeNanos(Math.max(word.getOpenAgeNanos(), ageNanos(page.open, now)));
             word.setWrittenSpaces(word.getWrittenSpaces() | Speakers.bitOf(space));

@@ -72,7 +72,8 @@ public final class Voice {
                 .setHeirOf(heirOf)
                 .setSaidNanos(now)
                 .setSaidTime(clock.micros(now))
-                .setAgeNanos(Math.max(0, now - handedNanos));
+                .setAgeNanos(Math.max(0, now - handedNanos))
+                .setOpenAgeNanos(Math.max(0, now - handedNanos - intake().allowanceNanos()));
         book.describe(word);
         return word.build();
     }

@@ -100,6 +100,11 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     }
 
     @Override
+    public long allowanceNanos() {
+        return allowance.nanos();
+    }
+
+    @Override
     public void expectBeat(long nanos) {
         for (int i = 0; i < loops.size(); i++) {
             loops.get(i).expectBeat(nanos);

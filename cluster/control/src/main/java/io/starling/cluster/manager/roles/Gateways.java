@@ -151,9 +151,9 @@ public final class Gateways {
                 .filter(node -> node.getHealth() == NodeRecord.Health.SILENT
                         || node.getDrain() == NodeRecord.Drain.BRIEF
                         || node.getCatchingUp()
+                        || isArriving(node)
                         || (laggards.rests(node) && !laggards.keepsLagging(node)))
                 .count();
-        away += arrivedNanos.size();
         long serving = listed().stream()
                 .filter(node -> Spread.isFit(node) && !laggards.rests(node))
                 .count();
