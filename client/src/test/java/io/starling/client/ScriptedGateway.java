@@ -1,11 +1,13 @@
 package io.starling.client;
 
+import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerTransportFilter;
 import io.grpc.Status;
 import io.grpc.inprocess.InProcessServerBuilder;
 import io.grpc.netty.NettyServerBuilder;
@@ -68,6 +70,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     final AtomicInteger streamsOpened = new AtomicInteger();
     final AtomicInteger exportCalls = new AtomicInteger();
     final AtomicInteger statusCalls = new AtomicInteger();
+    final AtomicInteger connections = new AtomicInteger();
 
     volatile int packing;
     volatile int creditMs;
@@ -130,12 +133,26 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         try {
             server = builder.addService(this)
                     .intercept(new HeaderCheck())
+                    .addTransportFilter(new ConnectionCount())
                     .build()
                     .start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         address = addressOf.apply(server);
+    }
+
+    private final class ConnectionCount extends ServerTransportFilter {
+        @Override
+        public Attributes transportReady(Attributes transport) {
+            connections.incrementAndGet();
+            return transport;
+        }
+
+        @Override
+        public void transportTerminated(Attributes transport) {
+            connections.decrementAndGet();
+        }
     }
 
     /** One for a {@link Simulation}. It answers on the thread that sends to it. */

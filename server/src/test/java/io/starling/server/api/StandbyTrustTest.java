@@ -134,6 +134,7 @@ class StandbyTrustTest {
                 var node = standBy(serve(near, Access.open(), null), cable.port());
                 var reader = node.watch("")) {
             assertThat(reader.id).isNotEmpty();
+            assertThat(far.intake.allowanceNanos()).isPositive();
 
             cable.lose();
 
