@@ -14,6 +14,9 @@ public final class Timetable {
     /** Every expiry is a multiple of this. */
     public static final int LEAST_TTL_SECONDS = 30;
 
+    /** Objects must outlive the final count, which is about this quick on many machines. */
+    private static final double COUNTED_PER_SECOND = 700_000;
+
     private static final double BEAT_SECONDS = 0.1;
 
     /** A slice reports within this long of joining, even if it then waits for longer. */
@@ -101,7 +104,8 @@ public final class Timetable {
     }
 
     public int ttlSeconds(int slice) {
-        return LEAST_TTL_SECONDS * (int) Math.ceil(3 * kinds[slice].everySeconds() / LEAST_TTL_SECONDS);
+        double seconds = Math.max(3 * kinds[slice].everySeconds(), objects / COUNTED_PER_SECOND);
+        return LEAST_TTL_SECONDS * (int) Math.ceil(seconds / LEAST_TTL_SECONDS);
     }
 
     /** The round with which the slice joins, during the warm-up. */

@@ -69,6 +69,20 @@ class OneRoleEachTest {
     }
 
     @Test
+    void aFewMoreGatewaysBringNoRegionsToTheLedger() {
+        start();
+        cluster.await(OneRoleEachTest::hasOneRoleEach);
+
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.49f : 0));
+        cluster.await(s -> gateways(s).size() == 14);
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.3f : 0));
+        cluster.world.runFor(millis(15_000));
+
+        ClusterStatus after = cluster.await(s -> true);
+        assertThat(owners(after)).doesNotContainAnyElementsOf(ledgerNodes(after));
+    }
+
+    @Test
     void rolesOverlapUntilTheClusterIsUpgraded() {
         cluster.level = () -> new Level("", Level.SIX, Level.SIX, level -> {});
         cluster.publicNodes = NODES;

@@ -37,8 +37,8 @@ class AllowanceTest {
 
         senders.run(
                 2000,
-                () -> senders.all.forEach(node ->
-                        senders.send(node, Kind.LIVE, 0, Senders.request(Senders.report(node, seq.incrementAndGet())))));
+                () -> senders.all.forEach(node -> senders.send(
+                        node, Kind.LIVE, 0, Senders.request(Senders.report(node, seq.incrementAndGet())))));
 
         assertThat(senders.nodes.status(senders.leader).orElseThrow().getNodesList())
                 .filteredOn(NodeStatus::getStandby)

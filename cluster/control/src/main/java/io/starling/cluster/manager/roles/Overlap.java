@@ -24,6 +24,9 @@ public final class Overlap {
     /** Below this, a host's part would not be worth its messages. */
     private static final double LEAST_CAPACITY = 0.25;
 
+    /** To bring regions to all of them is a large move, which a few gateways more must not cause. */
+    private static final double LEAST_CAPACITY_TO_BEGIN = 0.5;
+
     /** The free threads that are enough, for each thread of the others. Regions are usually two fifths of the work. */
     private static final double USUALLY_ENOUGH = 2.0 / 3;
 
@@ -88,7 +91,8 @@ public final class Overlap {
                 && configuration.level() >= Level.SEVEN
                 && full <= SHORT_FROM
                 && freeThreads >= BARELY_ENOUGH * centralThreads;
-        areApart = left < LEAST_CAPACITY || (couldStayApart && !new Leisure(configuration, roll).ofMost(central));
+        double least = couldStayApart && !isShort ? LEAST_CAPACITY_TO_BEGIN : LEAST_CAPACITY;
+        areApart = left < least || (couldStayApart && !new Leisure(configuration, roll).ofMost(central));
         return areApart ? 0 : left;
     }
 
