@@ -139,6 +139,7 @@ final class NodeCommand implements Callable<Integer> {
             description = "Another site whose pages may call, such as https://ops.example.")
     List<String> origins = List.of();
 
+    /** Spares making certificates and tokens. It is off since a forgotten flag must expose nothing. Turn it on only in a closed test network. See journal 1080. */
     @Option(
             names = "--open",
             description = "Listens beyond loopback without TLS or tokens. Anyone there can do anything, and a client"

@@ -49,7 +49,10 @@ public final class ClientOptions {
         return this;
     }
 
-    /** Uses only the given servers, as behind a load balancer or to test one node. */
+    /**
+     * Uses only the given servers. Turn it on behind a load balancer, or to test one node. It is off so that the client
+     * spreads its work over the gateways that the cluster names (journal 55).
+     */
     public ClientOptions pinned(boolean pinned) {
         settings.pinned = pinned;
         return this;
@@ -68,7 +71,7 @@ public final class ClientOptions {
      * For a job that is run again after a failure, such as a file's load. Once a write ends as refused or unknown, no
      * other is sent, so that none overtakes it. In return, a write's wait for
      * earlier ones to its object does not count towards {@link #retryFor}, nor does its wait for a link on which others
-     * get through.
+     * get through. It is off since a service must go on after a failed write (journal/bugs/bug-wrong-6-retries-out-of-order.md).
      */
     public ClientOptions stopAtFailure(boolean stopsAtFailure) {
         settings.stopsAtFailure = stopsAtFailure;
@@ -160,8 +163,9 @@ public final class ClientOptions {
     }
 
     /**
-     * Lets the listeners of different standing queries, and the progress listener, run at the same time. By default they take
-     * turns, also when the client has several watch threads. Each query's own calls come one at a time and in order either way.
+     * Lets the listeners of different standing queries, and the progress listener, run at the same time, so that together they can
+     * use more than one core. It is off since listeners that share data would then race, and only under load (journal 851). Turn
+     * it on if yours are thread-safe and make results late. Each query's own calls come one at a time and in order either way.
      */
     public ClientOptions concurrentListeners(boolean concurrent) {
         settings.concurrentListeners = concurrent;
