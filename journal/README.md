@@ -13,7 +13,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Using all cores | [The ledger](810-a-ledger-on-all-cores.md), [the cutter](811-what-the-cutter-checks.md), [a host](821-a-host-that-uses-all-its-threads.md) and [how many helpers it takes](901-how-many-helpers.md), [a gateway's queries](830-several-actors-for-queries.md), [its sockets](831-sockets-on-several-loops.md), [what lateness made it do](832-what-late-hosts-and-late-writes-made-a-gateway-do.md), [the client's watches](851-watch-threads-on-demand.md), [the bench](850-a-bench-that-keeps-up.md), [all at the full load](880-the-parallel-stages-at-the-full-load.md) |
 | Sharing out machines | [Working hosts](840-one-working-host-for-each-core.md), [the planner's thread](841-the-planner-has-its-own-thread.md), [one role each](842-one-role-for-each-large-machine.md), [the question for 45 machines](960-the-question-for-45-machines.md), [where their time goes](961-where-the-time-goes-on-45-machines.md), [a starved gateway](990-a-starved-gateway.md), [the questions before the release](1050-the-questions-for-the-release.md) |
 | Local staleness | [The design](800-local-staleness.md), [naming writes](852-naming-without-adding-load.md), [checking it](870-checking-local-staleness.md) |
-| Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md) |
+| Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md), [tuning](1020-tuning-queries-by-road.md) |
 | Further questions | [Ages](940-ages-by-alarms.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
 | Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a survey](610-hard-loads-surveyed.md), [what they make a host do](900-what-hard-loads-make-a-host-do.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |
