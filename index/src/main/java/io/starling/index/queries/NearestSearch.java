@@ -15,6 +15,9 @@ final class NearestSearch {
 
     private static final int BATCH_OBJECTS = 48;
 
+    /** To pass a leaf without reading it, and to list the query there. */
+    private static final int UNREAD_LEAF_NANOS = 150;
+
     private final Settlement settlement;
     private final RegionObjects fleet;
     private final Cells cells;
@@ -86,7 +89,13 @@ final class NearestSearch {
         shortlist.start(query, meters);
         leaves.start(query.plan, query.aheadSeconds, shortlist.bound());
         int batch = 2 * query.wanted + 16;
+        int tooOldBefore = settlement.screening.tooOld;
         while (leaves.next(shortlist.bound())) {
+            if (query.filter.heedsAges()
+                    && settlement.survivors.areFewerThan(
+                            settlement.screening.tooOld - tooOldBefore, query.filter.lifeMicros)) {
+                return searchSurvivors(query, meters);
+            }
             Pile pile = cells.pile(leaves.leaf());
             if (pile != null && query.plan[leaves.grid()].topSpeed == 0) {
                 if (!takeFirst(pile, query)) {
@@ -106,6 +115,21 @@ final class NearestSearch {
         }
         if (!readWaiting(query)) {
             return false;
+        }
+        shortlist.rank(ranking, meters);
+        return true;
+    }
+
+    /** Starts again among those alone. The query will be listed in all leaves within its guard at once, so it pays for that now. */
+    private boolean searchSurvivors(NearestQuery query, double meters) {
+        forgetWaiting();
+        shortlist.start(query, meters);
+        settlement.survivors.collect(query, slots);
+        if (!readWaiting(query)) {
+            return false;
+        }
+        while (leaves.next(shortlist.bound())) {
+            settlement.budget.spend(UNREAD_LEAF_NANOS);
         }
         shortlist.rank(ranking, meters);
         return true;

@@ -16,6 +16,9 @@ final class Screening {
     private final QueryTable table;
     private final RegionObjects fleet;
 
+    /** How often searches have turned an object away for its age. Only differences mean anything. */
+    int tooOld;
+
     Screening(Settlement settlement, QueryTable table, RegionObjects fleet) {
         this.settlement = settlement;
         this.table = table;
@@ -25,7 +28,7 @@ final class Screening {
     /** For a search. */
     boolean admits(NearestQuery query, int slot) {
         return (query.area == null || isInside(query, query.area, slot))
-                && (!query.filter.heedsAges() || isYoung(slot, query.filter.lifeMicros))
+                && (!query.filter.heedsAges() || passesAge(query, slot))
                 && !query.excludes(slot, fleet.ids);
     }
 
@@ -56,6 +59,12 @@ final class Screening {
         if (!young) {
             settlement.hold(slot);
         }
+        return young;
+    }
+
+    private boolean passesAge(NearestQuery query, int slot) {
+        boolean young = isYoung(slot, query.filter.lifeMicros);
+        tooOld += young ? 0 : 1;
         return young;
     }
 

@@ -45,6 +45,7 @@ final class Settlement {
     final Ranking ranking;
     final ChangeWriter writer;
     final Screening screening;
+    final Survivors survivors = new Survivors(this);
     final Projection projection = new Projection();
     final Effort effort = new Effort();
 
@@ -97,6 +98,7 @@ final class Settlement {
         desks = threads;
         snapshot = own.snapshot;
         writer.begin(snapshot);
+        survivors.forget();
         budget.set(own.budget.nanosLeft());
         sentBytes = own.sentBytes;
         sentBytesAlone = sentBytes;
@@ -128,6 +130,7 @@ final class Settlement {
     void begin(long next) {
         snapshot = next;
         writer.begin(next);
+        survivors.forget();
         sentBytes = 0;
     }
 
