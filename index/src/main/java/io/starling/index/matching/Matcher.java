@@ -15,9 +15,6 @@ import io.starling.index.objects.Motion;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.selections.GridRoutes;
 import io.starling.index.store.Bits;
-import io.starling.index.store.Packed;
-import io.starling.index.store.Prefetch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.IntConsumer;
 
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
@@ -36,10 +33,6 @@ public final class Matcher {
     private final Visits present;
     private final Visits ahead;
     private final Tracks tracks;
-
-    /** The routes and subjects of the batch's visits to grids that look ahead. */
-    private final LongArrayList callsAhead = new LongArrayList(0);
-
     private boolean heedsHeadings;
 
     /** @param sieve thins out the areas' hits from some number on, while they are in the cache */
@@ -78,7 +71,7 @@ public final class Matcher {
             routes.fetch(log, from, to);
             for (int change = from; change < to; change++) {
                 route(change);
-                if (present.size() + callsAhead.size() >= BATCH) {
+                if (present.size() + ahead.size() >= BATCH) {
                     finishVisits();
                 }
             }
@@ -91,8 +84,7 @@ public final class Matcher {
         present.descend();
         scan.scanPlaces(present);
         present.finish(log);
-        if (!callsAhead.isEmpty()) {
-            visitAhead();
+        if (ahead.size() > 0) {
             ahead.descend();
             scan.scanTracks(ahead);
             ahead.finish(log);
@@ -129,7 +121,7 @@ public final class Matcher {
             }
             classes = classes < 0 ? classesToVisit(change, stays) : classes;
             if ((classes >> GridRoutes.speedClass(route) & 1) != 0) {
-                callsAhead.add(Packed.of(route, subject));
+                visitAhead(route, subject);
             }
         }
     }
@@ -174,26 +166,12 @@ public final class Matcher {
         for (int at = routes.of(labels, log.slot(subject >>> FLAG_BITS)); routes.at(at) != GridRoutes.END; at++) {
             int route = routes.at(at);
             if (GridRoutes.speedClass(route) != Grid.ALL_SPEEDS) {
-                callsAhead.add(Packed.of(route, subject));
+                visitAhead(route, subject);
             } else {
                 cells.gridAt(GridRoutes.root(route)).objects += gain;
                 present.add(subject, GridRoutes.root(route), frame.path(place), frame.path(place));
             }
         }
-    }
-
-    /** Where each fleet has grids of its own, they are not in the cache. So all are fetched first. */
-    private void visitAhead() {
-        long sum = 0;
-        for (int i = 0; i < callsAhead.size(); i++) {
-            Grid grid = cells.gridAt(GridRoutes.root(Packed.high(callsAhead.getLong(i))));
-            sum += (long) grid.objects + grid.frame.bits();
-        }
-        Prefetch.keep(sum);
-        for (int i = 0; i < callsAhead.size(); i++) {
-            visitAhead(Packed.high(callsAhead.getLong(i)), Packed.low(callsAhead.getLong(i)));
-        }
-        callsAhead.clear();
     }
 
     /** It is in the grid before and after only as far as it is in the grid's speed class. */

@@ -32,9 +32,6 @@ public final class GridRoutes {
     private static final int CLASS_BITS = 3;
     private static final int SPARE_LISTS = 1 << 12;
 
-    /** Fewer stay in the cache. */
-    private static final int MANY_ROUTES = 1 << 10;
-
     private final SelectionTree tree;
     private final LabelTable sets;
     private final IntArrayList found = new IntArrayList();
@@ -92,9 +89,6 @@ public final class GridRoutes {
         }
         for (int change = from; change < to; change++) {
             sum += bySet[sets.setOf(log.labels(change)) + 1] | bySet[sets.setOf(log.oldLabels(change)) + 1];
-        }
-        for (int change = lists.size() < MANY_ROUTES ? to : from; change < to; change++) {
-            sum += at(bySet[sets.setOf(log.labels(change)) + 1]);
         }
         Prefetch.keep(sum);
     }
