@@ -21,17 +21,8 @@ import java.util.function.ToDoubleFunction;
  * the regions of a shift, and those that have none left may help with the queries of one that is still at work.
  */
 final class Crew {
-    /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work. See journal 901. */
-    private static final long NANOS_PER_THREAD = TimeUnit.MILLISECONDS.toNanos(4);
-
-    /** As shifts come to fill the last few rounds, a short turn counts for more than its cores, and that falls to this. */
-    private static final long PRESSED_NANOS_PER_THREAD = TimeUnit.MILLISECONDS.toNanos(1);
-
-    // Shares of the time.
-    private static final double AT_EASE = 0.5;
-    private static final double PRESSED = 0.85;
-
-    private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work. See journal 1010. */
+    private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
 
     /** The index counts its work at the prices of an idle machine. */
     private static final int NANOS_PER_COUNTED = 2;
@@ -45,9 +36,6 @@ final class Crew {
     private final AtomicInteger working = new AtomicInteger();
     private final Queue<Results> spareResults;
     private final RecentShare helpersCpu = new RecentShare(CPU_MEMORY_NANOS);
-    private final RecentShare inShifts = new RecentShare(RECENT_NANOS);
-    private long lastShiftNanos;
-    private long nanosPerThread = NANOS_PER_THREAD;
 
     /** A simulation's work takes no time, so it asks for threads whatever the work. Elsewhere this is 1. */
     private int leastThreads = 1;
@@ -70,7 +58,6 @@ final class Crew {
         }
         spareResults = new ArrayBlockingQueue<>(hands.length);
         countedNanos = env.nanos();
-        lastShiftNanos = countedNanos;
     }
 
     /**
@@ -101,17 +88,7 @@ final class Crew {
     }
 
     private int threadsWorth(long nanos, int most) {
-        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, nanos / nanosPerThread)));
-    }
-
-    private void onShiftEnded(long beganNanos) {
-        long now = env.nanos();
-        if (now > lastShiftNanos) {
-            inShifts.add((double) (now - beganNanos) / (double) (now - lastShiftNanos), now - lastShiftNanos);
-            lastShiftNanos = now;
-            double pressure = Math.max(0, Math.min(1, (inShifts.get() - AT_EASE) / (PRESSED - AT_EASE)));
-            nanosPerThread = NANOS_PER_THREAD - (long) (pressure * (NANOS_PER_THREAD - PRESSED_NANOS_PER_THREAD));
-        }
+        return (int) Math.max(1, Math.min(most, Math.max(leastThreads, nanos / NANOS_PER_THREAD)));
     }
 
     /** One thread's part in a shift. */
@@ -195,7 +172,6 @@ final class Crew {
             if (items.isEmpty()) {
                 return;
             }
-            long beganNanos = env.nanos();
             leastThreads = env.threadsFor(0);
             int threads = threads();
             if (threads == 1) {
@@ -210,7 +186,6 @@ final class Crew {
             long workedNanos = collect(threads);
             recentNanos = Math.max(workedNanos, (recentNanos + workedNanos) / 2);
             items.clear();
-            onShiftEnded(beganNanos);
         }
 
         @Override

@@ -25,7 +25,6 @@ class CrewTest {
     private Crew.Shift<HostedRegion> shift;
     private int cores = 4;
     private long nanos;
-    private long idleNanos = 1_000_000_000;
     private long nanosPerRegion;
     private int threadsUsed;
 
@@ -73,20 +72,11 @@ class CrewTest {
 
     @Test
     void helpersAreWokenOnlyWhileThereIsMuchWork() {
-        assertThat(rounds(5, 1_200_000)).isEqualTo(1);
-        assertThat(rounds(2, 1_600_000)).isEqualTo(2);
-        assertThat(rounds(2, 2_400_000)).isEqualTo(3);
+        assertThat(rounds(5, 450_000)).isEqualTo(1);
+        assertThat(rounds(2, 600_000)).isEqualTo(2);
+        assertThat(rounds(2, 900_000)).isEqualTo(3);
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         assertThat(rounds(10, 200_000)).isEqualTo(1);
-    }
-
-    @Test
-    void aHostWithoutIdleTimeSoonTakesHelpersForLessWork() {
-        assertThat(rounds(5, 600_000)).isEqualTo(1);
-        idleNanos = 0;
-        assertThat(rounds(30, 600_000)).isEqualTo(3);
-        idleNanos = 12_000_000;
-        assertThat(rounds(5, 600_000)).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -149,7 +139,6 @@ class CrewTest {
     private int rounds(int count, long eachRegionsNanos) {
         nanosPerRegion = eachRegionsNanos;
         for (int round = 0; round < count; round++) {
-            nanos += idleNanos;
             heard.clear();
             threadsUsed = 1;
             regions.forEach(shift::add);
