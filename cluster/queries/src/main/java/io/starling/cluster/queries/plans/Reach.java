@@ -31,10 +31,7 @@ final class Reach {
     /** A reach this many times the ideal is worth a new placing. */
     private static final double WASTEFUL = 3;
 
-    /** Parts that have been put off each cost a search, and hold up the result. */
-    private static final double WASTEFUL_WHILE_WAITING = 2;
-
-    /** And at this many times, a plan that cannot go on anyway does not wait for its far parts. */
+    /** At this many times, a plan that cannot go on anyway does not wait for its far parts. */
     private static final double CLOSING_IN = 1.2;
 
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
@@ -122,6 +119,7 @@ final class Reach {
         plan.lonE7 = lonE7;
         plan.latE7 = latE7;
         plan.blindTries = 0;
+        plan.shortSecond = 0;
         plan.exploring = true;
         // Such queries come in a rush, which has no time for the parts that a full margin would add.
         double meters = lastMeters > 0
@@ -172,6 +170,7 @@ final class Reach {
             boolean exact = clearMeters >= search.limitMeters;
             plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
             if (exact) {
+                Regrets.onShort(plan);
                 remember(plan);
             }
             return exact ? Verdict.EXACT : Verdict.UNCERTAIN;
@@ -189,6 +188,10 @@ final class Reach {
             plan.exploring = true;
             return Verdict.UNCERTAIN;
         }
+        if (Regrets.wasLatelyShort(plan) && merge != null && count < idealMembers(search.k) && !search.byRoad) {
+            // So few members cost little, and to look for them again would cost a part in every box.
+            plan.idealMeters = Math.max(plan.idealMeters, plan.reachMeters);
+        }
         if (merge != null && count >= idealMembers(search.k)) {
             plan.idealMeters =
                     Math.min(plan.idealMeters, Math.nextUp((float) merge.meters(idealMembers(search.k) - 1)));
@@ -199,21 +202,6 @@ final class Reach {
         return merge != null && (overfull || alone || plan.reachMeters > WASTEFUL * plan.idealMeters)
                 ? Verdict.EXACT_BUT_WASTEFUL
                 : Verdict.EXACT;
-    }
-
-    /** Narrows the ideal reach of a plan that waits for some parts, if the others already show that it reaches far too wide. */
-    static boolean narrowByWholeParts(Plan plan, PartTable table) {
-        int k = plan.search.k;
-        double lastMeters = Double.POSITIVE_INFINITY;
-        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-            if (table.isWhole(part) && !table.isDisplaced(part) && table.count(part) >= k) {
-                lastMeters = Math.min(lastMeters, table.lastMeters(part));
-            }
-        }
-        double idealMeters = lastMeters * (1 + 1 / Math.sqrt(k)) + SLACK_METERS;
-        boolean wasteful = plan.reachMeters > WASTEFUL_WHILE_WAITING * idealMeters;
-        plan.idealMeters = wasteful ? idealMeters : plan.idealMeters;
-        return wasteful;
     }
 
     /**
