@@ -60,37 +60,6 @@ class TurningTagTest {
                 .isTrue();
     }
 
-    @Test
-    void aRiderWhoseOnlyMatchComesAndGoesKeepsItsReachThroughMovesUntilTheMatchStays() {
-        Rig rig = new Rig(3, 200);
-        rig.changesPerCut = 0;
-        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
-        moveRider(rig, subscriber, 0);
-        for (int step = 1; step <= 3; step++) {
-            rig.town.report(0, 5 * Town.STEP_E7, 5 * Town.STEP_E7, "odd");
-            rig.world.runFor(millis(200));
-            moveRider(rig, subscriber, step);
-            assertThat(rig.parts()).containsExactly(1, 1, 1, 1);
-            rig.town.report(0, 5 * Town.STEP_E7, 5 * Town.STEP_E7, "free");
-            rig.world.runFor(millis(200));
-        }
-
-        rig.town.report(0, 5 * Town.STEP_E7, 5 * Town.STEP_E7, "odd");
-        rig.world.runFor(millis(11_000));
-        rig.town.report(0, 5 * Town.STEP_E7, 6 * Town.STEP_E7, "odd");
-        rig.world.runFor(millis(200));
-        moveRider(rig, subscriber, 4);
-        assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
-        assertThat(subscriber.allFresh()).isTrue();
-    }
-
-    private static void moveRider(Rig rig, CheckingSubscriber subscriber, int step) {
-        Query.Builder query = Callers.nearest(4 * Town.STEP_E7 + 100 * step, 1).toBuilder();
-        query.getFilterBuilder().addAll("odd");
-        subscriber.watch("rider", query.build(), false, 0);
-        rig.world.runFor(millis(200));
-    }
-
     /** As from a region that is too busy ever to have a whole result. */
     private static Envelope putOff(Envelope message) {
         if (!message.getRegion().hasFrame()) {

@@ -114,9 +114,6 @@ public abstract class Plan {
 
     byte regrets;
 
-    /** The time of the snapshot until which its result was last short of k, or 0. See {@link Regrets}. */
-    int shortSecond;
-
     /** How many times in a row it has found too few members to tell how far to look. */
     byte blindTries;
 

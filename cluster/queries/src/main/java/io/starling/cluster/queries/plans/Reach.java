@@ -31,7 +31,7 @@ final class Reach {
     /** A reach this many times the ideal is worth a new placing. */
     private static final double WASTEFUL = 3;
 
-    /** At this many times, a plan that cannot go on anyway does not wait for its far parts. */
+    /** With a reach this many times the ideal, a plan that cannot go on anyway does not wait for its far parts. */
     private static final double CLOSING_IN = 1.2;
 
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
@@ -119,7 +119,6 @@ final class Reach {
         plan.lonE7 = lonE7;
         plan.latE7 = latE7;
         plan.blindTries = 0;
-        plan.shortSecond = 0;
         plan.exploring = true;
         // Such queries come in a rush, which has no time for the parts that a full margin would add.
         double meters = lastMeters > 0
@@ -170,7 +169,6 @@ final class Reach {
             boolean exact = clearMeters >= search.limitMeters;
             plan.idealMeters = exact ? search.limitMeters : widened(plan, clearMeters, count);
             if (exact) {
-                Regrets.onShort(plan);
                 remember(plan);
             }
             return exact ? Verdict.EXACT : Verdict.UNCERTAIN;
@@ -187,10 +185,6 @@ final class Reach {
         if (uncertain) {
             plan.exploring = true;
             return Verdict.UNCERTAIN;
-        }
-        if (Regrets.wasLatelyShort(plan) && merge != null && count < idealMembers(search.k) && !search.byRoad) {
-            // So few members cost little, and to look for them again would cost a part in every box.
-            plan.idealMeters = Math.max(plan.idealMeters, plan.reachMeters);
         }
         if (merge != null && count >= idealMembers(search.k)) {
             plan.idealMeters =

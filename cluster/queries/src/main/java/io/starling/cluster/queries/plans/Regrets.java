@@ -9,7 +9,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 final class Regrets {
     private static final int SOON_SECONDS = 10;
     private static final int MOST = 2;
-    private static final int STILL_SHORT = -1;
 
     private Regrets() {}
 
@@ -21,20 +20,6 @@ final class Regrets {
             plan.regrets = (byte) (second - plan.narrowedSecond < SOON_SECONDS ? Math.min(MOST, plan.regrets + 1) : 0);
             plan.narrowedSecond = 0;
         }
-    }
-
-    /** Its result has fewer than k members, and there are no others within its limit. */
-    static void onShort(Plan plan) {
-        plan.shortSecond = STILL_SHORT;
-    }
-
-    /** Takes a plan whose result has k members. Where matches come and go, one that was short a moment ago soon is again. */
-    static boolean wasLatelyShort(Plan plan) {
-        int second = (int) MICROSECONDS.toSeconds(plan.floor);
-        if (plan.shortSecond == STILL_SHORT) {
-            plan.shortSecond = second;
-        }
-        return plan.shortSecond != 0 && second - plan.shortSecond < SOON_SECONDS;
     }
 
     /** How many times the usual waste the plan puts up with. */
