@@ -10,6 +10,6 @@ With `maxAgeSeconds`, a result changes although nothing is written. A look at ev
 
 At the full load, with a limit of 20 s on every nearest query, the servers took 10.8 cores against 11.2 for `rush`, and nothing was stale. The p99 of freshness was 108 ms against 61, with two stalls of 0.3 s whose cause is not known. That is one run each, and `rush` was profiled. At a tenth of the load it was 3.01 cores against 2.84. In these runs the fleet keeps reporting, so alarms ring but nobody is too old.
 
-No grid tells where the young objects are. So once most of a fleet is too old, a nearest query without `maxMeters` reads all of it (K92). A region that knew its newest report could let such queries sleep, as for a tag that it lacks. That was not tried.
+No grid tells where the young objects are. So once most of a fleet is too old, a nearest query without `maxMeters` reads all of it (K92). A region that knew its newest report could let such queries sleep, as for a tag that it lacks. [Entry 1011](1011-a-silent-fleet.md) has what was done instead.
 
 `nearest` with `within` came with this, since both turn candidates away in the same place, `Screening`. Without the hold, 11 of the 48 seeds of `RandomRegionTest` with ages fail.

@@ -15,8 +15,10 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Local staleness | [The design](800-local-staleness.md), [naming writes](852-naming-without-adding-load.md), [checking it](870-checking-local-staleness.md) |
 | Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md), [tuning](1020-tuning-queries-by-road.md) |
 | Further questions | [Ages](940-ages-by-alarms.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
+| Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md) |
+| Further questions | [Ages](940-ages-by-alarms.md), [a silent fleet](1011-a-silent-fleet.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
-| Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a survey](610-hard-loads-surveyed.md), [what they make a host do](900-what-hard-loads-make-a-host-do.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |
+| Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a queue for wide plans](1010-a-queue-for-wide-plans.md), [a survey](610-hard-loads-surveyed.md), [what they make a host do](900-what-hard-loads-make-a-host-do.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |
 | Fences | [In the ledger](441-fences-in-the-ledger.md), [reading events](450-reading-events-at-the-gateway.md), [the order of reports](451-each-objects-reports-in-order.md), [refusals and backups](452-fences-in-refusals-and-backups.md), [bursts of events](720-a-burst-costs-only-its-own-events.md), [at the full load](641-fences-at-the-full-load.md) |
 | Fields | [In rows and tables](530-fields-in-rows-and-tables.md), [ranges in the index](531-ranges-in-the-index.md), [at the full load](632-fields-at-the-full-load.md) |
 | Spaces | [Hidden prefixes](540-spaces-as-hidden-prefixes.md), [limits](541-limits-of-a-space.md), [cost and checks](542-what-spaces-cost.md), [at the full load](642-spaces-at-the-full-load.md) |
