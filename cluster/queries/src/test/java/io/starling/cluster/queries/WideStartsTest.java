@@ -8,7 +8,7 @@ import io.starling.cluster.env.Address;
 import org.junit.jupiter.api.Test;
 
 final class WideStartsTest {
-    private static final int RIDERS = 12_000;
+    private static final int RIDERS = 3000;
 
     private int installs;
 

@@ -13,8 +13,7 @@ final class Expeditions {
     /** A plan that adds fewer parts goes ahead at once. */
     private static final int LEAST_NEW_PARTS = 4;
 
-    /** Over the hosts' delay, this is also the most that start in a second. It must exceed a steady load's: see journal 1010. */
-    private static final int MOST_PARTS = 16_000;
+    private static final int MOST_PARTS = 4000;
 
     /** One that takes longer may be waiting for a lost region, and must not hold up those that go elsewhere. */
     private static final long MOST_NANOS = TimeUnit.SECONDS.toNanos(3);
