@@ -1,6 +1,6 @@
 # Why a hard mix stays stale, and a queue that only looked like the cause
 
-`mixed` 30709 is over 90% stale at the full load. **It still is: it needs more CPU than one machine of 32 cores has, and its profile is flat.** Five remedies lost. What was kept is a quicker `rush`.
+`mixed` 30709 is over 90% stale at the full load. **It still is: it needs about all the CPU of a 32-core machine, and its profile is flat.** Five remedies lost. What was kept is a quicker `rush`.
 
 ## Method
 
@@ -27,11 +27,11 @@ The first column took 9.2 cores, which at the full load makes 25, and 5 more for
 
 | Trial | Result |
 |---|---|
-| Half as many actors and helpers, and gateways that never rest | 30709 was 30 and 33% stale, against 93% with a profiler and some steal. Threads waited 13 s a second for a core, not 31. But 63774 was 7% stale against 0.015%, and `shortage` 12%. The changes were not tried singly. |
-| A higher limit in `Expeditions` | See below. |
-| A plan that was short of k in the last 10 s keeps its reach | 228,000 and 207,000 widenings in 20 s at 0.3, against 199,000 without. A scripted rider did keep its parts. I did not find out why the real ones gained nothing. |
+| Half as many actors and helpers, 4 ms for a helper even when busy, and gateways that never rest | 30709 was 30 and 33% stale, against 93% with a profiler and some steal. Threads waited 13 s a second for a core, not 31. But 63774 was 7% stale against 0.015%, and `shortage` 12%. The 33% and 63774 also had the G1 flags below. The changes were not tried singly, so fewer actors alone may still gain. |
+| A higher limit in `Expeditions` (1807fe7f) | See below. |
+| A plan that was short of k in the last 10 s keeps its reach (a88e2fb6) | 228,000 and 207,000 widenings in 20 s at 0.3, against 199,000 without. A scripted rider did keep its parts. I did not find out why the real ones gained nothing. |
 | Threads refine their own cards, by G1's flags | The collector seemed to take half as much at 0.22, but that run was calmer. At the full load, 33% stale against 30%, on the same cores. |
-| Fetching the grids that look ahead in batches | In two pairs of `benchmarks/index`, 4% dearer and 9% cheaper, the second with a profiler. By the profile it saves under 1% of a node. |
+| Fetching the grids that look ahead in batches (bbcdca57) | In two pairs of `benchmarks/index`, 4% dearer and 9% cheaper, the second with a profiler. By the profile it saves under 1% of a node. |
 
 ### The queue
 
@@ -39,7 +39,7 @@ In the runs with fewer threads, snapshots were published at an age of 92 ms, and
 That allows 4,000 parts under way, so it starts at most that many in each delay of the hosts. I took it for a needless limit, since six cores idled on average.
 
 With 30,000 the queue stayed under 800. But at the full load the hosts then fell behind instead: they were fed at 250 to 790 ms, and three runs were 90, 99.5 and 99.8% stale. Those runs also had the kept reach and the helpers' new threshold.
-At 0.3 with 16,000, hosts ended more queries in the warm-up, and the stale share was no better. **So the queue is how this load is shed**, and it keeps the other queries fresh. The limit stays.
+At 0.3 with 16,000, hosts ended more queries in the warm-up, and the stale share was no better. **So the queue is how this load is shed**, and it seems to protect the other queries. The limit stays.
 
 ## Kept: a helper for every 1.5 ms
 
@@ -61,6 +61,6 @@ Fewer parts need another design: a gateway that follows a rare filter once, and 
 
 Not tried:
 
-- Over two fifths of the widenings are a `FilterScout` finding a match in a box that it had forgotten after 5 s. A longer memory had no run of its own.
+- Two fifths of the widenings are a `FilterScout` finding a match in a further box. It forgets a box after 5 s, and a longer memory had no run of its own.
 - `PartTable` could keep a part's route as a number, and a host could reuse its `HostedPart`s. That is a fifth of the dirty cards.
 - In the warm-up of a hard load, gateways rest in turn, and each rest starts a third of the queries again on three nodes.
