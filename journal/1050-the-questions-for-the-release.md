@@ -12,3 +12,9 @@ The goal names 45 machines, so no smaller cluster will do. The bench gets 20 wit
 The first three runs raised a further question, for the same 45 machines:
 
 3. Healthy gateways rested in place of starved ones, since a node that stands by was linked to them. What does mending that gain? And do longer rounds, with fewer wake-ups, help on machines that lose CPU? One cluster takes three lengths in turn, so that all meet the same steal.
+
+On the code of the release, these follow:
+
+4. What do 5 and 15 such machines carry, and on how many cores for each update? They run side by side on the same 45, since the goal compares them.
+5. Do 200 machines, 24 with four cores and 176 with one, meet the waits at the full load on 15 cores? Do 1,000 nodes on them stay fresh on 32, with every answer checked, and what does a lost leader cost?
+   One machine holds 1,000 nodes only at a fiftieth of the load. No release since 0.6.0 has run there, so sleeping hosts and the planner's own thread have never met real links.
