@@ -33,6 +33,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md), [checking events](640-one-check-of-events.md), [a second reading](650-a-second-reading-of-changed-tests.md), [no test hangs on a seed](705-no-test-hangs-on-a-seed.md), [rolling from the real release](706-rolling-from-the-real-release.md), [a module for each stage](760-a-module-for-each-stage.md) |
 | The way of writes | [When a seal is of use](920-when-a-seal-is-of-use.md), [why the client refused](921-why-the-client-refused.md), [what a report pays](922-what-a-report-pays.md) |
 | The manual | [Known issues that a user can act on](748-known-issues-for-users.md), [the release as a newcomer meets it](1080-the-release-as-a-newcomer-meets-it.md) |
+| Rolls and stalls | [The roll as a fleet sees it, and tests on a machine that stalls](1070-the-roll-and-stalled-machines.md) |
 | Checks of 0.6.0 | [The full load](350-what-the-fixes-of-0-6-0-cost.md), [a burst](375-stale-after-a-burst.md), [members](370-trying-places-and-founding.md), [data and clocks](371-independent-test-of-data-and-clocks.md), [refusals and clients](372-freshness-and-clients-tried.md), [Kafka](373-an-independent-try-of-sources.md), [seeds](374-sweeps-after-the-protocol-changes.md), [earlier bugs](376-earlier-bugs-tried-again.md), [histories](378-histories-after-the-last-fixes.md) |
 | Checks of flow control and fences | [The full load](464-the-full-load-with-flow-control.md), [late answers](470-are-late-answers-exact.md), [histories under caps](472-histories-under-caps.md), [fences](474-fences-under-faults.md), [seeds](475-fresh-seeds-after-flow-control.md), [upgrades and stops](476-a-check-of-upgrades-and-stops.md) |
 | Checks of later features and failover | [Spaces, fields, batches and recovery](570-new-features-together.md), [histories](573-histories-after-quicker-failover.md) |
