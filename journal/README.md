@@ -11,7 +11,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Faults | [A lost leader](490-a-lost-leader-hop-by-hop.md), [nothing waits for everything](491-nothing-waits-for-everything.md), [a lost majority](551-recovering-a-lost-majority.md), [what a lost leader sets off](590-what-a-lost-leader-sets-off.md), [a quicker failover](754-a-quicker-failover.md), [repair and return](591-repair-and-return.md), [starts in a backlog](592-starts-in-a-backlog.md) |
 | Large clusters | [A reserve of hosts](520-a-reserve-of-hosts.md), [relays](56-relays.md) and [whom they wait for](521-the-second-steady-state.md), [what a small host pays](522-what-a-small-host-pays.md), [roles that grow](560-roles-on-separate-machines.md), [200 machines](562-the-check-on-200-machines.md), [the compiler on one core](620-the-compiler-on-one-core.md), [a gateway among 1,000 hosts](621-a-gateway-among-a-thousand-hosts.md), [the feed's pieces](622-pieces-of-the-feed.md), [no reserve on shared cores](623-no-reserve-on-shared-cores.md), [many large machines](660-what-limits-large-machines.md), [the last runs](661-the-last-runs-on-many-machines.md) |
 | Using all cores | [The ledger](810-a-ledger-on-all-cores.md), [the cutter](811-what-the-cutter-checks.md), [a host](821-a-host-that-uses-all-its-threads.md) and [how many helpers it takes](901-how-many-helpers.md), [a gateway's queries](830-several-actors-for-queries.md), [its sockets](831-sockets-on-several-loops.md), [what lateness made it do](832-what-late-hosts-and-late-writes-made-a-gateway-do.md), [the client's watches](851-watch-threads-on-demand.md), [the bench](850-a-bench-that-keeps-up.md), [all at the full load](880-the-parallel-stages-at-the-full-load.md) |
-| Sharing out machines | [Working hosts](840-one-working-host-for-each-core.md), [the planner's thread](841-the-planner-has-its-own-thread.md), [one role each](842-one-role-for-each-large-machine.md), [the question for 45 machines](960-the-question-for-45-machines.md), [where their time goes](961-where-the-time-goes-on-45-machines.md), [a starved gateway](990-a-starved-gateway.md), [the questions before the release](1050-the-questions-for-the-release.md) |
+| Sharing out machines | [Working hosts](840-one-working-host-for-each-core.md), [the planner's thread](841-the-planner-has-its-own-thread.md), [one role each](842-one-role-for-each-large-machine.md), [the question for 45 machines](960-the-question-for-45-machines.md), [where their time goes](961-where-the-time-goes-on-45-machines.md), [a starved gateway](990-a-starved-gateway.md), [the questions before the release](1050-the-questions-for-the-release.md), [their answers](1051-the-release-on-many-machines.md) |
 | Local staleness | [The design](800-local-staleness.md), [naming writes](852-naming-without-adding-load.md), [checking it](870-checking-local-staleness.md) |
 | Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md), [tuning](1020-tuning-queries-by-road.md) |
 | Further questions | [Ages](940-ages-by-alarms.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
