@@ -15,7 +15,7 @@ Formats 2 and 3 have fixtures from the time of 0.4.0, which were not recorded fr
 
 ## The clients of 0.7.0
 
-`.ci/extra.d/upgrade` uses only the Java client of 0.7.0, and only for reports. So these ran against three nodes at level 7, outside CI:
+`.ci/extra.d/upgrade` uses only the Java client of 0.7.0, and only for reports. So these ran against three nodes of 8f33f5a1 at level 7, outside CI:
 
 | Of 0.7.0 | Result |
 |---|---|
