@@ -41,6 +41,6 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | The last check of 0.7.0 | [Figures](681-what-the-fixes-of-0.7.0-cost.md), [histories, seeds and earlier bugs](682-the-last-check-of-0.7.0.md) |
 | The recorded check of 0.8.0 | [Histories and seeds](750-the-recorded-check-of-0.8.0.md), [the checkers](751-a-second-reading-of-the-checkers-of-0.8.0.md), [after the parallel stages](890-the-recorded-check-after-the-parallel-stages.md), [its three flags](950-three-flags-and-a-narrower-excuse.md), [the further questions](951-the-recorded-check-of-the-further-questions.md), [a reading of the quicker paths](955-a-reading-of-the-quicker-paths.md), [the last seeds](1040-the-last-seeds-of-0.8.0.md) |
 | Where the time goes | [Five nodes](970-where-the-time-goes-on-five-nodes.md), [two regressions](971-two-regressions-at-the-full-load.md), [the ordinary load's wait and cores](1000-the-ordinary-loads-wait-and-cores.md), [full links](1001-why-full-links-do-not-recover.md) |
-| The last check of 0.8.0 | [Figures](756-what-the-fixes-of-0.8.0-cost.md) |
+| The last check of 0.8.0 | [Figures](756-what-the-fixes-of-0.8.0-cost.md), [every target](1060-where-0.8.0-stands.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
