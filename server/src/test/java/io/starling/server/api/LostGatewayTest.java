@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cluster.port.AdminPort.Duty;
+import io.starling.server.api.standby.GatewayLink;
 import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,44 @@ class LostGatewayTest {
                 thawed.countDown();
             }
         }
+    }
+
+    @Test
+    void aWriteThatIsUnreadWhenTheNodeWakesAndHangsUpCountsToo() throws Exception {
+        try (var node = new Served(near.ports());
+                var gateway = new Served(far.ports())) {
+            near.outage = Optional.of("stands by");
+            near.duty = new Duty(false, List.of("127.0.0.1:" + gateway.port));
+            try (Socket caller = node.connect()) {
+                caller.getOutputStream().write("GET /readyz HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+                checkState(caller.getInputStream().read() == 'H');
+                var stalled = new CompletableFuture<Void>();
+                var woken = new CountDownLatch(1);
+                near.clock = () -> {
+                    if (isLookingAtItsLink() && stalled.complete(null)) {
+                        Uninterruptibles.awaitUninterruptibly(woken);
+                    }
+                    return near.nowNanos.get();
+                };
+
+                try {
+                    stalled.get();
+                    caller.getOutputStream()
+                            .write(Served.rawPost("/v1/write", UPDATE).getBytes(ISO_8859_1));
+                    near.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+                } finally {
+                    woken.countDown();
+                }
+
+                assertThat(near.nextEndOfTicket()).isEqualTo("default 1");
+            }
+        }
+    }
+
+    private static boolean isLookingAtItsLink() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(GatewayLink.class.getName())
+                        && frame.getMethodName().equals("tick")));
     }
 
     @Test

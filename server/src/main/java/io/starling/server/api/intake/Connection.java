@@ -372,7 +372,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     /** Whether it was closed with bytes that its pipeline never gets. */
-    boolean hasLostBytes() {
+    public boolean hasLostBytes() {
         return lostBytes;
     }
 

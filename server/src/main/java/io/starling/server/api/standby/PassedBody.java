@@ -48,9 +48,9 @@ final class PassedBody {
         forget();
     }
 
-    /** Its connection is over. If the gateway had held that up, more of it has arrived than was read. */
+    /** Its connection is over. If the gateway had held that up, or this node had stalled for long, more of it has arrived than was read. */
     void onCutOff() {
-        if (!caller.isReading()) {
+        if (!caller.isReading() || caller.hasLostBytes()) {
             kept.writers.open(space, caller.earliestNanos()).fail();
         }
         forget();

@@ -36,6 +36,9 @@ public final class Standby {
     /** Between two tries, so that gateways which refuse at once are not asked in a tight loop. */
     private static final long RETRY_MS = 20;
 
+    /** A node that wakes from a stall hangs up before it reads. This is more than a socket takes meanwhile, by default. */
+    private static final int REST_BYTES = 256 << 10;
+
     private static final AttributeKey<Boolean> FOUND_GATEWAY = AttributeKey.valueOf("foundGateway");
 
     private final AdminPort admin;
@@ -78,6 +81,7 @@ public final class Standby {
                 caller.pipeline().addLast(new OwedReplies(caller, goodbye));
             }
             caller.pipeline().addLast(new WriteTap(caller, link.kept));
+            caller.setRestBytes(REST_BYTES);
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
             Holdings.of(caller).ask(new Unsent(caller, gateway));

@@ -47,14 +47,22 @@ final class WriteTap extends ChannelInboundHandlerAdapter {
         this.kept = kept;
     }
 
+    /** What comes after the close was unread then. It goes to no gateway, so this node accounts for it. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
         ByteBuf copy = ((ByteBuf) bytes).retainedDuplicate().asReadOnly();
-        context.fireChannelRead(bytes);
+        if (caller.isOpen()) {
+            context.fireChannelRead(bytes);
+        } else {
+            ((ByteBuf) bytes).release();
+        }
         if (decoders.isOpen()) {
             decoders.writeInbound(copy);
         } else {
             copy.release();
+        }
+        if (!caller.isOpen()) {
+            kept.onDoubt();
         }
     }
 
