@@ -39,7 +39,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Checks of later features and failover | [Spaces, fields, batches and recovery](570-new-features-together.md), [histories](573-histories-after-quicker-failover.md) |
 | The last check of 0.6.0 | [Figures](680-where-0-6-0-stands.md), [histories](670-the-last-check-of-histories.md), [earlier bugs](673-the-published-scripts-on-0-6-0.md), [seeds](675-the-last-sweeps-of-0.6.0.md), [rules without a test](676-three-rules-without-a-test.md), [old data and programs](677-a-last-check-of-the-release.md) |
 | The last check of 0.7.0 | [Figures](681-what-the-fixes-of-0.7.0-cost.md), [histories, seeds and earlier bugs](682-the-last-check-of-0.7.0.md) |
-| The recorded check of 0.8.0 | [Histories and seeds](750-the-recorded-check-of-0.8.0.md), [the checkers](751-a-second-reading-of-the-checkers-of-0.8.0.md), [after the parallel stages](890-the-recorded-check-after-the-parallel-stages.md), [its three flags](950-three-flags-and-a-narrower-excuse.md), [the further questions](951-the-recorded-check-of-the-further-questions.md), [a reading of the quicker paths](955-a-reading-of-the-quicker-paths.md), [the last seeds](1040-the-last-seeds-of-0.8.0.md) |
+| The recorded check of 0.8.0 | [Histories and seeds](750-the-recorded-check-of-0.8.0.md), [the checkers](751-a-second-reading-of-the-checkers-of-0.8.0.md), [after the parallel stages](890-the-recorded-check-after-the-parallel-stages.md), [its three flags](950-three-flags-and-a-narrower-excuse.md), [the further questions](951-the-recorded-check-of-the-further-questions.md), [a reading of the quicker paths](955-a-reading-of-the-quicker-paths.md), [the last records and scripts](1030-the-last-recorded-check-of-0.8.0.md), [the last seeds](1040-the-last-seeds-of-0.8.0.md) |
 | Where the time goes | [Five nodes](970-where-the-time-goes-on-five-nodes.md), [two regressions](971-two-regressions-at-the-full-load.md), [the ordinary load's wait and cores](1000-the-ordinary-loads-wait-and-cores.md), [full links](1001-why-full-links-do-not-recover.md) |
 | The last check of 0.8.0 | [Figures](756-what-the-fixes-of-0.8.0-cost.md), [every target](1060-where-0.8.0-stands.md) |
 

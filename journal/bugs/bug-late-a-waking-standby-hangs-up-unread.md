@@ -13,5 +13,5 @@ In four tries, results were then stale at most 0.13 s after the node woke.
 
 **Test.** `LostGatewayTest.aWriteThatIsUnreadWhenTheNodeWakesAndHangsUpCountsToo`, which fails without the fix. The case of over 256 KiB has no test, and TLS and gRPC were not tried.
 
-**What is left,** by a second reader, also a model. If over 256 KiB are unread and that limit falls exactly between two requests, the later ones count for nothing.
+**What is left,** by a second reader, also a model. If over 256 KiB are unread and that limit falls exactly between two requests, the later ones count for nothing (K123).
 Any caller that is closed with unread bytes now gives tickets to all writes that went to that gateway in the last 500 ms. Those end as soon as the writes apply.
