@@ -41,7 +41,7 @@ Each group of runs had a fresh VM. One more was given back unused, since it with
 | 200 machines | p99 258, 1% stale, 33 cores (1051) | Missed |
 | 1,000 nodes on them | p99 258, 9% stale, 42 cores (1051) | Missed |
 | 1,000 processes: p99 of 500 | 45, with 14,062 answers checked and all 80,000 objects counted | Met |
-| 30 minutes | | Not run here |
+| 30 minutes | [Fresh after a disturbed start; the heap rose by 1.4%](1071-thirty-minutes.md) | Missed |
 
 The comparison with Redis was not repeated.
 

@@ -14,9 +14,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Sharing out machines | [Working hosts](840-one-working-host-for-each-core.md), [the planner's thread](841-the-planner-has-its-own-thread.md), [one role each](842-one-role-for-each-large-machine.md), [the question for 45 machines](960-the-question-for-45-machines.md), [where their time goes](961-where-the-time-goes-on-45-machines.md), [a starved gateway](990-a-starved-gateway.md), [the questions before the release](1050-the-questions-for-the-release.md), [their answers](1051-the-release-on-many-machines.md) |
 | Local staleness | [The design](800-local-staleness.md), [naming writes](852-naming-without-adding-load.md), [checking it](870-checking-local-staleness.md) |
 | Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md), [tuning](1020-tuning-queries-by-road.md) |
-| Further questions | [Ages](940-ages-by-alarms.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
-| Roads | [Ranking](860-ranking-by-road.md), [bringing maps to nodes](861-bringing-maps-to-nodes.md), [standing queries](930-standing-queries-by-road.md), [judging answers](931-judging-answers-by-road.md) |
-| Further questions | [Ages](940-ages-by-alarms.md), [a silent fleet](1011-a-silent-fleet.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md) |
+| Further questions | [Ages](940-ages-by-alarms.md), [an object as the centre](941-an-object-as-the-centre.md), [watches and fences at a place](942-listing-watches-and-fences-at-a-place.md), [a silent fleet](1011-a-silent-fleet.md) |
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
 | Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md), [a queue for wide plans](1010-a-queue-for-wide-plans.md), [a survey](610-hard-loads-surveyed.md), [what they make a host do](900-what-hard-loads-make-a-host-do.md), [busy hosts](611-hosts-that-are-all-busy.md), [how far to look](612-how-far-to-look.md), [marks that expire together](631-marks-that-expire-together.md) |
 | Fences | [In the ledger](441-fences-in-the-ledger.md), [reading events](450-reading-events-at-the-gateway.md), [the order of reports](451-each-objects-reports-in-order.md), [refusals and backups](452-fences-in-refusals-and-backups.md), [bursts of events](720-a-burst-costs-only-its-own-events.md), [at the full load](641-fences-at-the-full-load.md) |
@@ -33,7 +31,7 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md), [checking events](640-one-check-of-events.md), [a second reading](650-a-second-reading-of-changed-tests.md), [no test hangs on a seed](705-no-test-hangs-on-a-seed.md), [rolling from the real release](706-rolling-from-the-real-release.md), [a module for each stage](760-a-module-for-each-stage.md) |
 | The way of writes | [When a seal is of use](920-when-a-seal-is-of-use.md), [why the client refused](921-why-the-client-refused.md), [what a report pays](922-what-a-report-pays.md) |
 | The manual | [Known issues that a user can act on](748-known-issues-for-users.md), [the release as a newcomer meets it](1080-the-release-as-a-newcomer-meets-it.md) |
-| Rolls and stalls | [The roll as a fleet sees it, and tests on a machine that stalls](1070-the-roll-and-stalled-machines.md) |
+| Rolls and stalls | [The roll as a fleet sees it, and tests on a machine that stalls](1070-the-roll-and-stalled-machines.md), [thirty minutes](1071-thirty-minutes.md) |
 | Checks of 0.6.0 | [The full load](350-what-the-fixes-of-0-6-0-cost.md), [a burst](375-stale-after-a-burst.md), [members](370-trying-places-and-founding.md), [data and clocks](371-independent-test-of-data-and-clocks.md), [refusals and clients](372-freshness-and-clients-tried.md), [Kafka](373-an-independent-try-of-sources.md), [seeds](374-sweeps-after-the-protocol-changes.md), [earlier bugs](376-earlier-bugs-tried-again.md), [histories](378-histories-after-the-last-fixes.md) |
 | Checks of flow control and fences | [The full load](464-the-full-load-with-flow-control.md), [late answers](470-are-late-answers-exact.md), [histories under caps](472-histories-under-caps.md), [fences](474-fences-under-faults.md), [seeds](475-fresh-seeds-after-flow-control.md), [upgrades and stops](476-a-check-of-upgrades-and-stops.md) |
 | Checks of later features and failover | [Spaces, fields, batches and recovery](570-new-features-together.md), [histories](573-histories-after-quicker-failover.md) |
