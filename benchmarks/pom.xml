@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-benchmarks</artifactId>
   <description>Plays the bench's city against Redis, and times the index and the client alone. It is not part of the package.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-cli</artifactId>
   <description>The starling command and its package.</description>

@@ -1,4 +1,4 @@
-# Build from an unpacked package: docker build -f deploy/Dockerfile -t starling:0.8.0 .
+# Build from an unpacked package: docker build -f deploy/Dockerfile -t starling:0.9.0 .
 # For a new cluster, start its nodes, and then run the image once with `init`.
 FROM eclipse-temurin:25-jre
 

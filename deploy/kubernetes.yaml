@@ -77,7 +77,7 @@ spec:
             matchLabels: {app: starling}
       containers:
         - name: node
-          image: starling:0.8.0
+          image: starling:0.9.0
           args:
             - node
             - --dir=/var/lib/starling
@@ -174,7 +174,7 @@ spec:
             seccompProfile: {type: RuntimeDefault}
           containers:
             - name: backup
-              image: starling:0.8.0
+              image: starling:0.9.0
               workingDir: /backups
               command:
                 - sh

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling-cluster</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-base</artifactId>
   <description>What all stages share: their view of the world, the messages between nodes, and the forms of rows and cuts.</description>

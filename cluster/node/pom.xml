@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling-cluster</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-node</artifactId>
   <description>Puts the stages together as one node, for the server and the simulation alike.</description>

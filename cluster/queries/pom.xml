@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling-cluster</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-queries</artifactId>
   <description>A gateway's side of queries: it joins the regions' answers, and serves them and the fences' events.</description>

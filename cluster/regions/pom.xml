@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling-cluster</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-regions</artifactId>
   <description>Indexes objects by place, and plans which host has which part of the map.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling-cluster</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-simulation</artifactId>
   <description>Runs whole clusters on a simulated clock, network and disk. It has only tests.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.starling</groupId>
     <artifactId>starling-cluster</artifactId>
-    <version>0.8.0</version>
+    <version>0.9.0</version>
   </parent>
   <artifactId>starling-writes</artifactId>
   <description>A gateway's side of writes: it checks, batches and answers them, and knows which are missing.</description>

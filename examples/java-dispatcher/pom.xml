@@ -15,7 +15,7 @@
     <dependency>
       <groupId>io.starling</groupId>
       <artifactId>starling-client</artifactId>
-      <version>0.8.0</version>
+      <version>0.9.0</version>
     </dependency>
   </dependencies>
 

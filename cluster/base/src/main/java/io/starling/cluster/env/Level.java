@@ -20,7 +20,10 @@ public final class Level {
     /** Of release 0.8.0. */
     public static final int SEVEN = 7;
 
-    private static final int NEWEST = SEVEN;
+    /** Of release 0.9.0. */
+    public static final int EIGHT = 8;
+
+    private static final int NEWEST = EIGHT;
 
     private final String release;
     private final int newest;
