@@ -5,9 +5,6 @@ import io.starling.api.v1.Road;
 
 /** What makes a road map's name and size valid, and a query by road. Each check throws {@link BadInput}. */
 public final class MapRules {
-    public static final String NEEDS_UPGRADE =
-            "maps need level 7; run `starling upgrade` once every node has release 0.8.0";
-
     private MapRules() {}
 
     public static void checkName(String name) {

@@ -47,7 +47,9 @@ public final class LocalCluster {
             throw new IllegalArgumentException("The cluster in " + folder + " has " + known.nodes()
                     + " nodes, and any of them may hold data. Use --nodes " + known.nodes() + ", or another folder.");
         }
-        if (known.nodes() == 1 && layout.nodes() > 1 && LocalNode.of(folder, 0).staysAlone()) {
+        if (known.nodes() == 1
+                && layout.nodes() > 1
+                && LocalNode.of(folder, 0).clusterId().isPresent()) {
             throw new IllegalArgumentException("The cluster in " + folder + " has never had a second node, and admits"
                     + " none. Take a backup, start a cluster in another folder, and restore the backup into it.");
         }

@@ -1,7 +1,6 @@
 package io.starling.cli.local;
 
 import com.google.common.collect.Streams;
-import io.starling.cluster.env.Level;
 import io.starling.server.disk.NoteFiles;
 import io.starling.server.disk.OwnerOnly;
 import java.io.File;
@@ -86,13 +85,6 @@ record LocalNode(Path folder) {
         } catch (NoSuchFileException e) {
             return Optional.empty();
         }
-    }
-
-    /** Whether the node, which has been its cluster's only member, would refuse a second. An earlier level is raised at its start. */
-    boolean staysAlone() throws IOException {
-        return clusterId().isPresent()
-                && !Files.readAllLines(data().resolve("identity"), StandardCharsets.ISO_8859_1)
-                        .contains("format=" + Level.SIX);
     }
 
     void forgetProcess() throws IOException {

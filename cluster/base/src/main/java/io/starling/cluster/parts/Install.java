@@ -27,9 +27,6 @@ public final class Install {
     private static final long TAGS = ONCE << 6;
     private static final long NAMES_LEAVERS = ONCE << 7;
 
-    /** Always set. Without it, a host of release 0.7.0 would take a key that comes back for the same object. */
-    private static final long TAKES_REPLACED = ONCE << 8;
-
     /** As {@link PartIds} lays it out. */
     public long part;
 
@@ -86,7 +83,7 @@ public final class Install {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());
         byte[] bytes = to.array();
         long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0) | (lean ? LEAN : 0);
-        flags |= (namesLeavers ? NAMES_LEAVERS : 0) | TAKES_REPLACED;
+        flags |= namesLeavers ? NAMES_LEAVERS : 0;
         LONGS.set(bytes, at, part | flags | (nearest ? NEAREST : 0) | (sameQuery ? SAME_QUERY : 0) | (tags ? TAGS : 0));
         LONGS.set(bytes, at + 8, region);
         INTS.set(bytes, at + 16, lonE7);

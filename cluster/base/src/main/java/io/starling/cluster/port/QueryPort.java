@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** A gateway's way to the regions. */
 public interface QueryPort {
-    /** Throws {@link BadInput} if a valid query names a map that there is not, or needs a later level. So does {@link #query}. */
+    /** Throws {@link BadInput} if a valid query names a map that there is not. So does {@link #query}. */
     default void check(Query query) {}
 
     /** Answers a valid query once. */
@@ -21,7 +21,7 @@ public interface QueryPort {
 
     Stream open(Subscriber subscriber);
 
-    /** The space's dearest standing queries, from all gateways. Like the next, it throws {@link BadInput} below level 7. */
+    /** The space's dearest standing queries, from all gateways. */
     void listWatches(int limit, Reply<WatchList> reply);
 
     /** Replies whether there was a standing query with this id. */
@@ -68,11 +68,6 @@ public interface QueryPort {
         /** The name that it has given itself, if any. */
         default String client() {
             return "";
-        }
-
-        /** Whether it is sure to understand a receipt with {@code ends}. */
-        default boolean knowsEnds() {
-            return false;
         }
 
         /** The gateway has closed the stream, and the subscriber should go to another. */

@@ -3,7 +3,6 @@ package io.starling.cluster.manager;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Census;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Membership;
@@ -65,9 +64,7 @@ final class Problems {
         news.getRefusingList()
                 .forEach(node -> found.add("Live writes that were sent to " + node
                         + " have not applied there or elsewhere, so results are stale."));
-        // A gateway of the level before would show such a line to any space.
-        news.getLateSendersList().stream()
-                .filter(sender -> configuration.level() >= Level.SEVEN)
+        news.getLateSendersList()
                 .forEach(sender -> found.add(SpacePrefix.line(
                         sender.getSpace(),
                         "Live writes from the client " + sender.getName()

@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Cores;
@@ -70,8 +69,6 @@ final class Regions {
         placement.onLateness(lateness);
         twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
         placement.allowTwins(twins);
-        // A leader of the level before would call them up again, on cold code and shared cores.
-        placement.allowRelease(configuration.level() >= Level.SEVEN);
         round = placement.plan(
                 configuration.regions(),
                 configuration.lastRegion(),

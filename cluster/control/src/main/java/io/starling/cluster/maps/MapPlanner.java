@@ -1,6 +1,5 @@
 package io.starling.cluster.maps;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.MapEntry;
 import io.starling.cluster.wire.MapFile;
@@ -77,7 +76,7 @@ public final class MapPlanner {
                 }
             }
         }
-        if (catalog.version() > configuration.maps().getVersion() && configuration.level() >= Level.SEVEN) {
+        if (catalog.version() > configuration.maps().getVersion()) {
             change.setMaps(catalog.stored());
         }
     }

@@ -3,7 +3,6 @@ package io.starling.cluster.maps;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.MapEntry;
@@ -67,8 +66,6 @@ final class SpaceMaps implements MapPort {
             boolean existed = keeper.catalog().entry(space, name).hasFile();
             if (!keeper.isCurrent()) {
                 reply.unavailable(NOT_CURRENT);
-            } else if (isBeforeMaps()) {
-                reply.done(false);
             } else {
                 keeper.wish(wish, reply, reply::unavailable, () -> reply.done(existed));
             }
@@ -80,13 +77,9 @@ final class SpaceMaps implements MapPort {
         boolean current = keeper.isCurrent();
         MapEntry entry = keeper.catalog().entry(space, name);
         if (!entry.hasFile() && current) {
-            throw new BadInput(isBeforeMaps() ? MapRules.NEEDS_UPGRADE : MapRules.unknown(name));
+            throw new BadInput(MapRules.unknown(name));
         }
         return entry.hasFile() ? keeper.env.maps().find(entry.getFile().getHash()) : Optional.empty();
-    }
-
-    private boolean isBeforeMaps() {
-        return keeper.env.level().current() < Level.SEVEN;
     }
 
     /** No acknowledged change that a caller has seen is newer than what this node knew when the call arrived. */
@@ -148,8 +141,8 @@ final class SpaceMaps implements MapPort {
                     .refusal(wish.clone().setFile(MapFile.getDefaultInstance()).build());
             if (!keeper.isCurrent()) {
                 reply.unavailable(NOT_CURRENT);
-            } else if (isBeforeMaps() || limit.isPresent()) {
-                onInvalid.accept(limit.orElse(MapRules.NEEDS_UPGRADE));
+            } else if (limit.isPresent()) {
+                onInvalid.accept(limit.get());
             } else if (Collections.frequency(keeper.uploads, space) >= MOST_UPLOADS) {
                 reply.unavailable("The node is taking " + MOST_UPLOADS
                         + " maps of this space, which is its limit. Try again soon.");

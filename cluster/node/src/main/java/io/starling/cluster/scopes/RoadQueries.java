@@ -30,7 +30,6 @@ final class RoadQueries implements QueryPort {
 
     @Override
     public void check(Query query) {
-        regions.check(query);
         if (isByRoad(query)) {
             maps.find(mapOf(query));
         }

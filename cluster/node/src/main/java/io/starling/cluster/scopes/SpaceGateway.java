@@ -199,12 +199,11 @@ public final class SpaceGateway implements SpacePort {
      * {@link #orOwn}, so that the ledger turns it away if this list is outdated.
      */
     private boolean refusesUndated(String name, Predicate<Space> harms, Reply<?> reply) {
-        boolean refuses = writes.spaces().needsSeen()
-                && accounts.named(name)
-                        .map(Account::describe)
-                        .filter(Space::getMadeAgain)
-                        .filter(harms)
-                        .isPresent();
+        boolean refuses = accounts.named(name)
+                .map(Account::describe)
+                .filter(Space::getMadeAgain)
+                .filter(harms)
+                .isPresent();
         if (refuses) {
             reply.outdated("The name " + name + " may have been another space's, for which this call may be meant."
                     + " Read the list of spaces, and call again with its version as `seen`.");

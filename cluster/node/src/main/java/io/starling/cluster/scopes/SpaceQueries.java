@@ -25,11 +25,6 @@ final class SpaceQueries implements QueryPort {
     }
 
     @Override
-    public void check(Query query) {
-        gateway.check(query);
-    }
-
-    @Override
     public void query(Query query, Reply<Answers> reply) {
         spaces.objection(account)
                 .ifPresentOrElse(

@@ -7,7 +7,6 @@ import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.ForwarderList;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.spaces.Account;
@@ -18,7 +17,6 @@ import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.writes.CommonRows;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
-import io.starling.model.LevelSeven;
 import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Place;
@@ -84,9 +82,6 @@ public final class FenceGateway implements FencePort {
     @Override
     public void listAt(FencesAtRequest request, Reply<Page> reply) {
         FenceRules.check(request);
-        if (reads.env.level().current() < Level.SEVEN) {
-            throw LevelSeven.needed("asking for the fences at a place");
-        }
         long place = Place.of(Degrees.toE7(request.getLon()), Degrees.toE7(request.getLat()));
         read(
                 CatalogAsk.newBuilder().setAfter(request.getAfter()).setPlace(place),
@@ -194,7 +189,7 @@ public final class FenceGateway implements FencePort {
     private CommonRow row(FenceOp op, long seen) {
         FenceRules.check(op);
         var row = CommonRow.newBuilder();
-        if (op.hasPut() && !op.hasRestore() && reads.env.level().current() >= Level.SEVEN) {
+        if (op.hasPut() && !op.hasRestore()) {
             row.setPutSeen(seen);
         }
         String name = own(FenceRules.name(op));

@@ -116,10 +116,6 @@ final class QueryGateway implements Actor {
         tick.setAt(reportedNanos + REPORT_NANOS);
     }
 
-    void check(Query query) {
-        plans.searches.check(query);
-    }
-
     void query(Query query, Reply<Answers> reply) {
         long arrivedNanos = env.nanos();
         // With moves, since the places in the answer must be those of its snapshot.

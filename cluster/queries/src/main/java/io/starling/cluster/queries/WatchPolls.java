@@ -4,7 +4,6 @@ import io.starling.api.v1.ListedWatch;
 import io.starling.api.v1.WatchList;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.streams.Mailbox;
@@ -15,7 +14,6 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.View;
 import io.starling.cluster.wire.WatchPoll;
 import io.starling.cluster.wire.WatchPollAnswer;
-import io.starling.model.LevelSeven;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -126,9 +124,6 @@ public final class WatchPolls {
     }
 
     private void start(WatchPoll.Builder task, Reply<?> reply, Consumer<Poll> onOutcome) {
-        if (env.level().current() < Level.SEVEN) {
-            throw LevelSeven.needed("the list of watches");
-        }
         mailbox.post(() -> {
             Optional<String> refusal = open.size() < MOST_OPEN
                     ? timeline.lease.refusal(env.nanos())

@@ -93,11 +93,6 @@ public final class Placement {
         lateness = now;
     }
 
-    /** Whether hosts that work may be put back in reserve. It holds from the next round on. */
-    public void allowRelease(boolean allowed) {
-        reserve.allowRelease(allowed);
-    }
-
     /** Whether the hosts have the memory for a second region of each box. It holds from the next round on. */
     public void allowTwins(boolean allowed) {
         twins = allowed;

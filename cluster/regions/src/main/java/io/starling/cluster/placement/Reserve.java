@@ -47,15 +47,10 @@ final class Reserve {
     private static final double ROUNDING = 1e-6;
 
     private final Draft draft;
-    private boolean releases = true;
     private double surplusSeconds;
 
     Reserve(Draft draft) {
         this.draft = draft;
-    }
-
-    void allowRelease(boolean allowed) {
-        releases = allowed;
     }
 
     void review(double seconds) {
@@ -81,7 +76,7 @@ final class Reserve {
         double least = Math.min(most, Math.max(ready, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES));
         double wanted = Math.min(most, Math.max(least, 2 * needed));
         double working = threadsOf(Worker::works);
-        surplusSeconds = releases && known && working > 2 * wanted ? surplusSeconds + seconds : 0;
+        surplusSeconds = known && working > 2 * wanted ? surplusSeconds + seconds : 0;
         if (working < Math.max(least, needed) - ROUNDING) {
             double called = needed > least ? GROWTH * needed : wanted;
             resize(working, most < 2 * called ? most : called);

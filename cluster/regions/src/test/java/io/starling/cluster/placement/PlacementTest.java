@@ -188,16 +188,12 @@ class PlacementTest {
     }
 
     @Test
-    void hostsWithoutCoresGoBackInReserveOnceThatIsAllowed() {
+    void hostsWithoutCoresGoBackInReserve() {
         var cluster = new ModelCluster(SEED, 200, 1, 5, 3);
-        cluster.placement.allowRelease(false);
         cluster.traffic.city(0, 2e6, 1e5);
         cluster.await(15, () -> loadedMembers(cluster).size() == 200);
-        cluster.machineCores = 1;
-        cluster.run(330);
-        assertThat(loadedMembers(cluster)).hasSize(200);
 
-        cluster.placement.allowRelease(true);
+        cluster.machineCores = 1;
 
         cluster.await(400, () -> loadedMembers(cluster).size() == 40);
     }

@@ -61,9 +61,9 @@ class LoneClusterTest {
     }
 
     @Test
-    void soDoesOneOfTheLastReleaseOnceItIsUpgraded() {
+    void soDoesOneThatHasMigrated() {
         foundAtLevelSix();
-        cluster.upgrade(Level.SEVEN);
+        migrate(1);
 
         assertRefused(1);
     }
@@ -74,7 +74,7 @@ class LoneClusterTest {
         cluster.roles.put(1, Set.of(Role.REGIONS));
         cluster.start(1);
         cluster.await(s -> s.getNodesCount() == 2);
-        cluster.upgrade(Level.SEVEN);
+        migrate(2);
         cluster.drain(1);
         cluster.await(s -> s.getNodes(1).getDrained());
         cluster.announceStop(1);
@@ -99,9 +99,14 @@ class LoneClusterTest {
     private void foundAtLevelSix() {
         cluster.level = () -> new Level("", Level.SIX, Level.SIX, level -> {});
         startAndFill(0);
-        cluster.level = () -> new Level("", Level.SEVEN, Level.SIX, level -> {});
-        cluster.world.node(name(0)).crash();
-        startAndFill(0);
+    }
+
+    private void migrate(int nodes) {
+        cluster.level = () -> new Level("", Level.ofThisRelease(), Level.SIX, level -> {});
+        IntStream.range(0, nodes).forEach(node -> cluster.world.node(name(node)).crash());
+        IntStream.range(0, nodes).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        cluster.await(s -> s.getLevel() == Level.ofThisRelease() && s.getNodesCount() == nodes);
     }
 
     private void startAndFill(int node) {

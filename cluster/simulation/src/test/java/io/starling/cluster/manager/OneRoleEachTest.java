@@ -9,7 +9,6 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Level;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,28 +79,6 @@ class OneRoleEachTest {
 
         ClusterStatus after = cluster.await(s -> true);
         assertThat(owners(after)).doesNotContainAnyElementsOf(ledgerNodes(after));
-    }
-
-    @Test
-    void rolesOverlapUntilTheClusterIsUpgraded() {
-        cluster.level = () -> new Level("", Level.SIX, Level.SIX, level -> {});
-        cluster.publicNodes = NODES;
-        IntStream.range(0, 3).forEach(node -> cluster.start(node, 2));
-        cluster.await(s -> s.getProblemsCount() == 0);
-        IntStream.range(0, 3).forEach(node -> cluster.world.node(name(node)).crash());
-        cluster.level = () -> new Level("", Level.SEVEN, Level.SIX, level -> {});
-        start();
-        cluster.await(s -> gateways(s).size() == 16
-                && ledgerNodes(s).size() == 12
-                && !Collections.disjoint(owners(s), gateways(s)));
-
-        cluster.upgrade(Level.SEVEN);
-
-        ClusterStatus status = cluster.await(OneRoleEachTest::hasOneRoleEach);
-        assertThat(status.getRegionsList().stream()
-                        .mapToLong(RegionStatus::getObjects)
-                        .sum())
-                .isGreaterThanOrEqualTo(2L * OBJECTS);
     }
 
     private void start() {

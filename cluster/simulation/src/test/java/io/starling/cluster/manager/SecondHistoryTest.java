@@ -382,11 +382,11 @@ class SecondHistoryTest {
         cluster.level = () -> new Level("", Level.SIX, Level.SIX, level -> {});
         IntStream.range(0, 3).forEach(cluster::start);
         cluster.await(s -> s.getProblemsCount() == 0);
-        cluster.world.node(name(0)).crash();
+        cluster.world.nodes().forEach(SimNode::crash);
         cluster.world.node(name(0)).notes.lose();
 
-        cluster.level = () -> new Level("", Level.SEVEN, Level.SIX, level -> {});
-        cluster.start(0);
+        cluster.level = () -> new Level("", Level.ofThisRelease(), Level.SIX, level -> {});
+        IntStream.range(0, 3).forEach(cluster::start);
 
         cluster.await(s -> s.getProblemsCount() == 0);
     }

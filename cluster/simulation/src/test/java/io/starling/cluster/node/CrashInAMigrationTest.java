@@ -96,9 +96,9 @@ class CrashInAMigrationTest {
             node.jumpClock(last + TimeUnit.HOURS.toMicros(1) - SimNode.EPOCH_MICROS);
             // The node that wrote this one left its folder's mark at 5.
             folders.levels.replaceAll((name, level) -> release.endsWith("0.7.0") ? Level.SIX : level);
-            migrates = folders.levelOf(node.name(), Level.ofThisRelease()).isAwaited();
             int marked = folders.levels.get(node.name());
-            finalLevel = migrates ? Level.ofThisRelease() : marked;
+            migrates = marked < Level.SIX;
+            finalLevel = folders.levelOf(node.name(), Level.ofThisRelease()).onward();
             nodes.clusterId = marked >= Level.SEVEN ? written.getCluster() : 0;
             syncsBefore = SLOTS.stream().map(slot -> node.disk(slot).syncs()).toList();
             nodes.world.network().tap((from, to, message) -> {

@@ -60,12 +60,7 @@ final class Disaster {
     private long seq;
 
     Disaster(long seed, int size) {
-        this(seed, size, Level.ofThisRelease());
-    }
-
-    /** The nodes know no level beyond this one. */
-    Disaster(long seed, int size, int level) {
-        levelOf = node -> new Level("", level, level, next -> {});
+        levelOf = node -> Level.unstored();
         nodes = new WholeNodes(seed);
         world = nodes.world;
         names = IntStream.range(0, size)

@@ -12,7 +12,6 @@ import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.FencesAtRequest;
-import io.starling.api.v1.Filter;
 import io.starling.api.v1.ListedWatch;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
@@ -23,11 +22,9 @@ import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchList;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Write;
-import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.Queries;
 import io.starling.client.Writes;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.FencePort;
@@ -45,7 +42,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -250,7 +246,7 @@ class FurtherQuestionsTest {
                 Queries.circleAround("nobody", 5).addExclude("x").build(),
                 Queries.ids("nobody").build());
         var present = new Listener("a", false, cheap);
-        var ofLastRelease = new Listener("b", true, List.of(area.build()));
+        var packed = new Listener("b", true, List.of(area.build()));
         for (int step = 0; step < 20; step++) {
             drive(100);
             cluster.world.runFor(millis(50));
@@ -271,8 +267,7 @@ class FurtherQuestionsTest {
                 .filteredOn(Receipt::getEnds)
                 .extracting(Receipt::getName)
                 .containsExactly(all.get(1).getName());
-        assertThat(ofLastRelease.receipts).noneMatch(Receipt::getEnds);
-        assertThat(ofLastRelease.progress.getExceptList()).containsExactly(0);
+        assertThat(packed.receipts).filteredOn(Receipt::getEnds).hasSize(1);
         assertThat(list(20).getTotal()).isEqualTo(2);
 
         cluster.world
@@ -282,49 +277,6 @@ class FurtherQuestionsTest {
         assertThat(cluster.nodes.<Boolean>ask(
                         reply -> at("c").endWatch(all.get(2).getId(), reply)))
                 .isEmpty();
-    }
-
-    @Test
-    void beforeTheUpgradeEachIsRefused() {
-        cluster = new Disaster(1, 3, Level.SIX);
-        Filter.Builder young = Filter.newBuilder().setMaxAgeSeconds(5);
-        List<Query> queries = List.of(
-                Queries.nearest(13, 52, 1).setFilter(young).build(),
-                Queries.nearest(
-                                13,
-                                52,
-                                1,
-                                Queries.within(1, 1, 2, 1, 2, 2, 1, 1).getWithin())
-                        .build(),
-                Queries.nearestTo("car", 1).build());
-        List<ThrowingCallable> calls = new ArrayList<>(List.of(
-                () -> at("a").listWatches(1, unheard()),
-                () -> at("a").endWatch("x", unheard()),
-                () -> cluster.nodes
-                        .ports("a")
-                        .fences()
-                        .listAt(FencesAtRequest.newBuilder().setLon(1).setLat(1).build(), unheard())));
-        for (Query query : queries) {
-            calls.add(() -> at("a").query(query, unheard()));
-            calls.add(() -> at("a").queryAll(List.of(query), unheard()));
-        }
-        calls.forEach(call -> assertThatThrownBy(call).hasMessageContaining("starling upgrade"));
-
-        var listener = new Listener("a", false, queries);
-        List<WriteReply> replies = new ArrayList<>();
-        cluster.nodes
-                .ports("a")
-                .writes()
-                .write(
-                        WriteRequest.newBuilder()
-                                .addWrites(Writes.claim("car", "claimed", young, "k"))
-                                .build(),
-                        replies::add);
-        cluster.world.runFor(millis(500));
-        assertThat(listener.receipts)
-                .hasSize(3)
-                .allMatch(receipt -> receipt.getError().contains("starling upgrade"));
-        assertThat(replies).singleElement().asString().contains("INVALID", "starling upgrade");
     }
 
     private void startWithCars() {

@@ -28,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MigrationTest {
     private static final int NEWEST = Level.ofThisRelease();
     private static final long KILLED_MICROS = 1_799_532_360_000_000L;
+    private static final long CLUSTER = 0x944efe312de5327L;
     private static final String A = "127.0.0.1:7101";
     private static final String B = "127.0.0.1:7102";
     private static final String C = "127.0.0.1:7103";
@@ -122,14 +123,15 @@ class MigrationTest {
     }
 
     @Test
-    void aNodeThatMissedTheUpgradeToLevelSixJoinsAtThatLevel() {
-        folders.levels.put(A, Level.SIX);
-        List.of(A, B).forEach(node -> start(node, Level.SIX));
+    void aNodeThatMissedTheUpgradeToLevelSevenJoinsAtThatLevel() {
+        nodes.clusterId = CLUSTER;
+        folders.levels.put(A, Level.SEVEN);
+        List.of(A, B).forEach(node -> start(node, Level.SEVEN));
 
         cluster.start(C);
 
-        assertThat(cluster.awaitWhole(C, 3).getLevel()).isEqualTo(Level.SIX);
-        assertThat(folders.levels.values()).containsOnly(Level.SIX);
+        assertThat(cluster.awaitWhole(C, 3).getLevel()).isEqualTo(Level.SEVEN);
+        assertThat(folders.levels.values()).containsOnly(Level.SEVEN);
     }
 
     @Test

@@ -12,7 +12,6 @@ import io.starling.api.v1.MapList;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Space;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.sim.World;
 import io.starling.model.BadInput;
@@ -312,25 +311,6 @@ class RoadMapsTest {
         assertThat(taxis.put(at("a"), "other", 0, SECOND.map.file())).isEqualTo("done");
         assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
         taxis.askAndCheck(at("b"));
-    }
-
-    @Test
-    void beforeTheUpgradeNoMapIsTakenAndNothingIsSentForMaps() {
-        cluster = new Disaster(1, 3, Level.SIX);
-        world = cluster.world;
-        taxis = new Taxis(world, FIRST);
-        List<String> senders = new ArrayList<>();
-        world.network().tap((from, to, message) -> {
-            if (message.getMember().getPoll().hasMaps()
-                    || message.getMember().getHeartbeat().hasMaps()) {
-                senders.add(from.node());
-            }
-            return message;
-        });
-        assertThat(taxis.put(at("a"), FIRST)).contains("starling upgrade");
-        assertThatThrownBy(() -> taxis.ask(at("a"))).hasMessageContaining("starling upgrade");
-        world.runFor(millis(1_000));
-        assertThat(senders).isEmpty();
     }
 
     private void start(int nodes) {

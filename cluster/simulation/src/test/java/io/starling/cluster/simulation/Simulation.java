@@ -135,11 +135,11 @@ final class Simulation {
         world.beforeRemoval = deletions::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
-        roads = seed >= FIRST_SEED_BY_ROAD && level >= Level.SEVEN ? new RoadInputs(seed) : null;
+        roads = seed >= FIRST_SEED_BY_ROAD ? new RoadInputs(seed) : null;
         if (roads != null) {
             inputs.askByRoad(roads);
         }
-        if (seed >= FIRST_SEED_ASKING_FURTHER && level >= Level.SEVEN) {
+        if (seed >= FIRST_SEED_ASKING_FURTHER) {
             inputs.askFurther(seed);
         }
         history = new History(

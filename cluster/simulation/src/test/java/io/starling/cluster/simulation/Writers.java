@@ -631,7 +631,7 @@ final class Writers {
                 close(errand);
                 return;
             }
-            if (outcome == Outcome.INVALID && errand.mayLackProof && cluster.releases.reached() >= Level.SEVEN) {
+            if (outcome == Outcome.INVALID && errand.mayLackProof) {
                 close(errand);
                 return;
             }

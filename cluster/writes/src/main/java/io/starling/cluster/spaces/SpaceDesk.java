@@ -5,7 +5,6 @@ import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.SpacePort;
@@ -67,11 +66,6 @@ public final class SpaceDesk {
     /** What a caller has seen who has read this gateway's list. Any thread may ask. */
     public long version() {
         return Math.max(1, accounts.version());
-    }
-
-    /** Whether a call must say when it was meant, to change a space that was made again. Any thread may ask. */
-    public boolean needsSeen() {
-        return env.level().current() >= Level.SEVEN;
     }
 
     public void onView(View view) {

@@ -8,7 +8,6 @@ import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.follows.Follows;
 import io.starling.cluster.spaces.Accounts;
@@ -182,7 +181,7 @@ public final class LateWrites {
             }
             return leaves;
         });
-        if (env.level().current() >= Level.SEVEN && now - cutNanos < Freshness.GRACE_NANOS) {
+        if (now - cutNanos < Freshness.GRACE_NANOS) {
             takeMore(
                     spaces.stream()
                             .filter(space -> unlistableNanos(space) < Freshness.GRACE_NANOS)

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.env.Freshness;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Silences;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
@@ -195,9 +194,7 @@ public final class Speakers {
         if (forgottenNanos > 0) {
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), Freshness.LAPSE_NANOS))
                     .setOverdue(true);
-            if (state.configuration().level() >= Level.SEVEN) {
-                commit.setForgottenNanos(forgottenNanos);
-            }
+            commit.setForgottenNanos(forgottenNanos);
         }
         lateStandbys.clear();
         slowStandbys.forEach((node, wayNanos) -> {

@@ -89,8 +89,8 @@ public final class EncodedReply {
         return alike;
     }
 
-    EncodedReply granting(long creditNanos, boolean takesNames) {
-        rest.setCreditMs((int) (creditNanos / 1_000_000)).setTakesNames(takesNames);
+    EncodedReply granting(long creditNanos) {
+        rest.setCreditMs((int) (creditNanos / 1_000_000)).setTakesNames(true);
         return this;
     }
 

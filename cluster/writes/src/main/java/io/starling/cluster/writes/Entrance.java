@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
@@ -95,7 +94,7 @@ final class Entrance implements Piece.Listener {
     /** These writes are not to apply, so they use up none of their space's rate. */
     private void takeOver(Writes request, Arrival arrival, Consumer<Boolean> onVerdict) {
         Optional<Account> account = limits.accountOf(request);
-        if (account.isEmpty() || !arrival.isAwaited() || (request.waitingNanos() > 0 && !takesNames())) {
+        if (account.isEmpty() || !arrival.isAwaited()) {
             onVerdict.accept(false);
             return;
         }
@@ -106,10 +105,6 @@ final class Entrance implements Piece.Listener {
             failures.onGivenUp(account.get().name(), request, now - request.givenUpNanos());
         }
         takeovers.confirm(onVerdict);
-    }
-
-    private boolean takesNames() {
-        return env.level().current() >= Level.SEVEN;
     }
 
     private long sentNanos(Writes request, Arrival arrival, long nowNanos) {
@@ -178,7 +173,7 @@ final class Entrance implements Piece.Listener {
     }
 
     private EncodedReply newReply(Writes request) {
-        return new EncodedReply(request, stampTime).granting(credit.ofSendersNanos(), takesNames());
+        return new EncodedReply(request, stampTime).granting(credit.ofSendersNanos());
     }
 
     private void letIn(Writes writes, Request request, long triedNanos) {

@@ -5,9 +5,7 @@ import io.starling.api.rows.RunReader;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Outcome;
-import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.rows.Handles;
 import io.starling.cluster.rows.RowWriter;
@@ -15,7 +13,6 @@ import io.starling.cluster.rows.SecretHash;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.model.BadInput;
 import io.starling.model.ClockGap;
-import io.starling.model.LevelSeven;
 import io.starling.model.PackedWrites;
 import io.starling.model.SpacePrefix;
 import io.starling.model.WriteFields;
@@ -35,18 +32,12 @@ final class Packer {
     private final PackedWrites packed = new PackedWrites();
     private final RunReader reader = Writes.newReader();
     private final SecretHash secret;
-    private final Level level;
 
     /** That of the request that is being packed. */
     private Sheet sheet = NO_SHEET;
 
     /** Takes the seed for the check of {@link Handles}. */
     Packer(long seed) {
-        this(seed, Level.unstored());
-    }
-
-    Packer(long seed, Level level) {
-        this.level = level;
         secret = new SecretHash(seed);
     }
 
@@ -68,9 +59,6 @@ final class Packer {
             try {
                 request.checkAllowed(write.read(bytes, from, to).getOpValue());
                 WriteRules.check(write);
-                if (write.getOpValue() == Write.Op.MARK_VALUE && level.current() < Level.SEVEN) {
-                    LevelSeven.refuse(write.getMark().getCondition());
-                }
                 if (write.hasFixTime()) {
                     checkFixTime(write.getFixTime(), live, cut);
                 }

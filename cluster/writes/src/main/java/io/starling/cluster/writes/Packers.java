@@ -21,7 +21,7 @@ final class Packers {
 
     Packers(Env env) {
         seed = env.random().nextLong();
-        packers = new Spares<>(() -> new Packer(seed, env.level()), Packer::capacity, env.room());
+        packers = new Spares<>(() -> new Packer(seed), Packer::capacity, env.room());
         spareRows = new Spares<>(RequestRows::new, RequestRows::capacity, env.room());
         newestCut = CutNotice.newBuilder().setSnapshot(env.wallMicros()).build();
     }

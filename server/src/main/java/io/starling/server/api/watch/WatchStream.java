@@ -174,11 +174,6 @@ public final class WatchStream implements QueryPort.Subscriber {
     }
 
     @Override
-    public boolean knowsEnds() {
-        return true;
-    }
-
-    @Override
     public boolean isShownIds() {
         return exchange.scope().isShownIds();
     }

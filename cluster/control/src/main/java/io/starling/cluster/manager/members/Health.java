@@ -3,7 +3,6 @@ package io.starling.cluster.manager.members;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Silences;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
@@ -107,9 +106,7 @@ final class Health {
         if (isLate(member, nowNanos) || links.isCutOff(peer.getNode()) || links.isBad(peer.getNode(), relay)) {
             rests.impose(peer, nowNanos);
         }
-        boolean staysSlow = member.getHealth() == NodeRecord.Health.SLOW
-                && configuration.level() >= Level.SEVEN
-                && hasLateTimers(member, SUSPECT_LATE_NANOS);
+        boolean staysSlow = member.getHealth() == NodeRecord.Health.SLOW && hasLateTimers(member, SUSPECT_LATE_NANOS);
         return staysSlow || rests.holds(peer, nowNanos) ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
     }
 
@@ -130,8 +127,7 @@ final class Health {
 
     /** Whether it has lately done harm, as a gateway or as a host. */
     private boolean isSuspect(NodeRecord member) {
-        return configuration.level() >= Level.SEVEN
-                && (laggards.rests(member) || shunnedNanos.containsKey(Configuration.name(member)));
+        return laggards.rests(member) || shunnedNanos.containsKey(Configuration.name(member));
     }
 
     /** Gateways soon try a host again, so it is remembered for as long as a verdict takes. */

@@ -2,7 +2,6 @@ package io.starling.cluster.manager.members;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
@@ -36,10 +35,8 @@ public final class Laggards {
 
     void survey(CutNews news, long nowNanos) {
         surveyedNanos = nowNanos;
-        // A leader of the level before would list them again.
-        List<String> lagging = configuration.level() >= Level.SEVEN ? news.getLaggingList() : List.of();
         rests.forgetOld(nowNanos);
-        for (NodeRecord node : configuration.membersAmong(lagging)) {
+        for (NodeRecord node : configuration.membersAmong(news.getLaggingList())) {
             if (isAway(node) || (hasRoom() && nowNanos - overloadedNanos >= CATCH_UP_NANOS)) {
                 rests.impose(node.getPeer(), nowNanos);
             }

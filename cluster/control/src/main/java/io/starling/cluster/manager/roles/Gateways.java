@@ -2,7 +2,6 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Laggards;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
@@ -69,7 +68,7 @@ public final class Gateways {
             if (before != null && !before.getApi().isEmpty() && !configuration.isMember(node.getPeer())) {
                 node.setDuty(before.getDuty());
             } else if (!configuration.isMember(node.getPeer()) && !node.getApi().isEmpty() && node.getHosts() > 0) {
-                boolean waits = configuration.level() >= Level.SEVEN && needsWarmCode();
+                boolean waits = needsWarmCode();
                 if (waits) {
                     arrivedNanos.put(node.getPeer(), nowNanos);
                 }

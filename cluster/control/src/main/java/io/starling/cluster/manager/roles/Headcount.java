@@ -2,7 +2,6 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Collection;
@@ -103,11 +102,9 @@ final class Headcount {
         List<NodeRecord> nodes = configuration.recentMembers();
         long coresEach = Cores.of(nodes) / Math.max(1, Cores.hostsAmong(nodes));
         int wide = (int) Math.min(least * Math.min(threads, coresEach / CORES_PER_HOST), able.size());
-        if (configuration.level() >= Level.SEVEN) {
-            // A lost node is not replaced, nor is a holder let go, while that would be undone at its return.
-            int held = Math.max(shareOf(configuration.members(), step), Math.min(holders.size(), shareOf(nodes, step)));
-            wide = Math.min(wide, held);
-        }
+        // A lost node is not replaced, nor is a holder let go, while that would be undone at its return.
+        int held = Math.max(shareOf(configuration.members(), step), Math.min(holders.size(), shareOf(nodes, step)));
+        wide = Math.min(wide, held);
         return Math.max(count, situation.calm() ? wide : Math.min(wide, holders.size()));
     }
 

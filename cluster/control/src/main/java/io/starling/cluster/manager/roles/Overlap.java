@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
-import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.memory.MemoryGauge;
@@ -84,13 +83,10 @@ public final class Overlap {
         double full = MemoryGauge.shareOfHosts(memoryOf(configuration.members()), memoryOf(free));
         isShort = Math.max(busy, full) > (isShort ? SHORT_UNTIL : SHORT_FROM);
 
-        double enough = isShort || configuration.level() < Level.SEVEN ? ENOUGH_IF_SHORT : USUALLY_ENOUGH;
+        double enough = isShort ? ENOUGH_IF_SHORT : USUALLY_ENOUGH;
         int centralThreads = central.stream().mapToInt(NodeRecord::getHosts).sum();
         double left = 1 - freeThreads / Math.max(1, enough * centralThreads);
-        boolean couldStayApart = areApart
-                && configuration.level() >= Level.SEVEN
-                && full <= SHORT_FROM
-                && freeThreads >= BARELY_ENOUGH * centralThreads;
+        boolean couldStayApart = areApart && full <= SHORT_FROM && freeThreads >= BARELY_ENOUGH * centralThreads;
         double least = couldStayApart && !isShort ? LEAST_CAPACITY_TO_BEGIN : LEAST_CAPACITY;
         areApart = left < least || (couldStayApart && !new Leisure(configuration, roll).ofMost(central));
         return areApart ? 0 : left;

@@ -61,7 +61,7 @@ public final class Plans implements Hosts.Listener {
 
     public Plans(Env env, Hosts hosts, Follows follows, Timeline timeline, Commons commons) {
         this.env = env;
-        searches = new Searches(env.level());
+        searches = new Searches();
         this.hosts = hosts;
         this.timeline = timeline;
         reach = new Reach(commons);

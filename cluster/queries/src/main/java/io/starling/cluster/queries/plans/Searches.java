@@ -3,10 +3,7 @@ package io.starling.cluster.queries.plans;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
-import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Encodings;
-import io.starling.model.BadInput;
-import io.starling.model.LevelSeven;
 import io.starling.model.geo.Degrees;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
@@ -22,18 +19,7 @@ public final class Searches {
     /** Threads share it without a lock, which is safe since a search never changes. */
     private final @Nullable Search[] recent = new Search[RECENT];
 
-    private final Level level;
-
-    Searches(Level level) {
-        this.level = level;
-    }
-
-    /** Throws {@link BadInput} if the cluster's level is too low for a valid query. So does {@link #of}. */
-    public void check(Query query) {
-        if (level.current() < Level.SEVEN) {
-            LevelSeven.refuse(query);
-        }
-    }
+    Searches() {}
 
     /** A nearest query or a circle, moved. */
     Request at(Search search, int lonE7, int latE7) {
@@ -47,7 +33,6 @@ public final class Searches {
 
     /** It prepares polygons, which takes milliseconds if they are large. */
     public Request of(Query query, boolean moves) {
-        check(query);
         if (!query.hasNearest()) {
             return new Request(new Search(query, moves), 0, 0);
         }

@@ -60,7 +60,6 @@ record CheckedOp(
             QueryRules.check(watch);
             Query query = watch.getQuery();
             if (Centres.isIn(query)) {
-                searches.check(query);
                 query = Centres.at(query, Centres.ABSENT).build();
             }
             if (query.getNearest().hasRoad()) {

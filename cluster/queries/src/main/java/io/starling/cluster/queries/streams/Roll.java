@@ -68,21 +68,11 @@ public final class Roll {
         for (WatchStream stream : streams) {
             StandingQuery query = stream.running(Integer.parseInt(parts.group(1)));
             if (query != null && stream.outlet.space == space && idOf(query).equals(id)) {
-                end(query);
+                watches.end(query, ENDED);
                 return true;
             }
         }
         return false;
-    }
-
-    /** The Java client of release 0.7.0 packs, counts no frames, and would take the receipt for another query's. */
-    private void end(StandingQuery query) {
-        Outlet outlet = query.stream.outlet;
-        if (outlet.subscriber.knowsEnds() || !outlet.packed || outlet.unread.read() > 0) {
-            watches.end(query, ENDED);
-        } else {
-            watches.silence(query);
-        }
     }
 
     private ListedWatch.Builder describe(StandingQuery query) {

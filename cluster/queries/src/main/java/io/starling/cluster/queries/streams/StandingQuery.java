@@ -16,9 +16,6 @@ final class StandingQuery extends Plan {
     /** Tells it from the queries that have had its number before. */
     final int serial;
 
-    /** An admin has ended it, and its subscriber cannot be told. So it stays, idle and stale. */
-    boolean silenced;
-
     /** For a query with {@code of}. */
     Escorts.@Nullable Escort escort;
 
@@ -40,7 +37,6 @@ final class StandingQuery extends Plan {
         stream.answered -= answered ? 1 : 0;
         answered = false;
         inPieces = false;
-        silenced = false;
     }
 
     boolean isAnswered() {

@@ -116,11 +116,10 @@ final class WatchStream implements Audience {
         return byNumber.size();
     }
 
-    /** The query with this number, unless there is none or it has been silenced. */
+    /** The query with this number, if any. */
     @Nullable
     StandingQuery running(int number) {
-        StandingQuery query = number < byNumber.size() ? byNumber.get(number) : null;
-        return query == null || query.silenced ? null : query;
+        return number < byNumber.size() ? byNumber.get(number) : null;
     }
 
     /** Turns the query that its hosts have back into the subscriber's. */

@@ -92,14 +92,6 @@ final class Watches {
         query.stream.onResult();
     }
 
-    /** Takes a query's plan away for good, and lets it go stale. */
-    void silence(StandingQuery query) {
-        query.silenced = true;
-        escorts.remove(query);
-        halt(query);
-        query.stream.rankBy(query, null);
-    }
-
     /** Takes a query's plan away. It is stale at once, and until it is opened again. */
     void halt(StandingQuery query) {
         plans.halt(query);
