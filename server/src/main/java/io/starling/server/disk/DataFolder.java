@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Level;
@@ -111,7 +112,13 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private byte[] identityAt(int level) {
-        return ("format=" + level + "\n" + ownerLines).getBytes(ISO_8859_1);
+        return identityText(level, ownerLines).getBytes(ISO_8859_1);
+    }
+
+    /** Other nodes take the level for committed. The releases before level 8 allow no further line. */
+    private static String identityText(int level, String ownerLines) {
+        String text = "format=" + level + "\n" + ownerLines;
+        return level < Level.EIGHT ? text : text + "crc32c=" + Hashing.crc32c().hashString(text, ISO_8859_1) + "\n";
     }
 
     synchronized void mend() {
@@ -184,7 +191,7 @@ public final class DataFolder implements AutoCloseable {
                     + Level.ofThisRelease() + ". Run the release that wrote it.");
         }
         Matcher owner = OWNER_LINES.matcher(hasFormat ? text.substring(format.end()) : "");
-        if (!owner.matches()) {
+        if (!owner.lookingAt() || !text.equals(identityText(Integer.parseInt(format.group(1)), owner.group()))) {
             throw new IOException(file + " is corrupt. If the other nodes are healthy, empty " + folder
                     + " and start again: the node then gets its data from them.");
         }

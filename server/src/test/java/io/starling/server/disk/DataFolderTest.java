@@ -121,6 +121,25 @@ class DataFolderTest {
         assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
     }
 
+    /** Other nodes would take the level for committed. */
+    @Test
+    void damageNeverRaisesAFolderToTheNewestLevelNorLowersItFromThere() throws IOException {
+        Path identity = folder.resolve("identity");
+        for (int[] change : new int[][] {{Level.SEVEN, Level.EIGHT}, {Level.EIGHT, Level.SEVEN}}) {
+            Files.deleteIfExists(identity);
+            try (var data = DataFolder.open(folder, "ours", "a:1")) {
+                data.level("test").raiseTo(change[0]);
+            }
+            try (var data = DataFolder.open(folder, "ours", "a:1")) {
+                assertThat(data.level("test").current()).isEqualTo(change[0]);
+            }
+
+            Files.writeString(identity, Files.readString(identity).replace("t=" + change[0], "t=" + change[1]));
+
+            assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
+        }
+    }
+
     @Test
     void aDamagedIdentityIsMendedWhileTheNodeRuns() throws IOException {
         try (var data = DataFolder.open(folder, "test", "a:1")) {

@@ -124,7 +124,10 @@ public final class Border implements Spawner {
             } else if (message.getCluster() == own) {
                 // Nothing of an unknown level is read. The agent's next message then stops the node.
                 if ((message.getLevel() <= level.newest() || message.hasMember()) && !keepsOut(from, message)) {
-                    level.raiseTo(message.getLevel());
+                    // A node that is never admitted may go to another cluster. Its agent takes the level when it joins.
+                    if (joined || !message.hasMember()) {
+                        level.raiseTo(message.getLevel());
+                    }
                     actor.onMessage(from, message);
                 }
             } else {

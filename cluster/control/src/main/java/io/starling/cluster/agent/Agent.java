@@ -263,7 +263,12 @@ public final class Agent implements Actor {
         }
         if (affiliation.stored() == 0 && next.getCluster() != 0) {
             env.level().checkRunsAt(next.getLevel());
-            env.level().raiseTo(next.getLevel());
+            if (border.levelAtStart > next.getLevel()) {
+                // As a member it would raise all others.
+                warnOnce("This node does not join, since its folder is marked with level %d and the cluster is at level %d. Empty the folder."
+                        .formatted(border.levelAtStart, next.getLevel()));
+                return;
+            }
         }
         poll = next.toBuilder().clearView().build();
         reach.onPoll(from, next);
@@ -286,6 +291,7 @@ public final class Agent implements Actor {
         }
         if (next.getIncarnation() == env.incarnation() && view.take(next.getView())) {
             if (affiliation.stored() == 0) {
+                env.level().raiseTo(next.getLevel());
                 affiliation.join(next.getCluster());
                 border.open(next.getCluster(), true);
             }
@@ -299,13 +305,17 @@ public final class Agent implements Actor {
     }
 
     private void warnOf(String from, long other) {
-        if (!warned && other != 0) {
+        if (other != 0) {
+            warnOnce(
+                    "This node belongs to cluster %x, but %s belongs to cluster %x, and is ignored. If this node is the stray one, give it its own cluster's seeds, or an empty folder."
+                            .formatted(border.cluster(), from, other));
+        }
+    }
+
+    private void warnOnce(String text) {
+        if (!warned) {
             warned = true;
-            LOG.error(
-                    "This node belongs to cluster {}, but {} belongs to cluster {}, and is ignored. If this node is the stray one, give it its own cluster's seeds, or an empty folder.",
-                    Long.toHexString(border.cluster()),
-                    from,
-                    Long.toHexString(other));
+            LOG.error("{}", text);
         }
     }
 

@@ -13,11 +13,15 @@ import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
+import io.starling.model.ClusterId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The later release here knows one more level, in which nothing changes. Real builds meet in .ci/extra.d/upgrade. */
 class LevelsTest {
@@ -98,6 +102,41 @@ class LevelsTest {
         SEEDS.forEach(node -> run(node, NEW));
         assertThat(awaitSettled().getLevel()).isEqualTo(NEW);
         assertRefuses(OLD, NEW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeTakesNoLevelFromAClusterThatHasNotAdmittedIt(boolean knowsTheId) {
+        SEEDS.forEach(node -> run(node, NEW));
+        String id = awaitSettled().getClusterId();
+        nodes.clusterId = knowsTheId ? ClusterId.parse(id) : 0;
+        List<Integer> polled = new ArrayList<>();
+        nodes.world.network().tap((from, to, message) -> {
+            if (to.node().equals("d") && message.getMember().hasPoll()) {
+                polled.add(message.getMember().getPoll().getLevel());
+            }
+            return from.node().equals("d") && !polled.isEmpty() ? null : asThisReleaseReadsIt(from, to, message);
+        });
+
+        run("d", NEW);
+        nodes.world.runFor(millis(3_000));
+
+        assertThat(polled).contains(NEW);
+        assertThat(folders).containsEntry("d", OLD);
+    }
+
+    @Test
+    void aNewNodeWhoseFolderIsMarkedWithALaterLevelRaisesNobody() {
+        SEEDS.forEach(node -> run(node, OLD));
+        awaitSettled();
+        SEEDS.forEach(node -> roll(node, NEW));
+
+        folders.put("d", NEW);
+        run("d", NEW);
+        nodes.world.runFor(millis(3_000));
+
+        assertThat(SEEDS).map(folders::get).containsOnly(OLD);
+        assertThat(awaitSettled().getLevel()).isEqualTo(OLD);
     }
 
     @Test
