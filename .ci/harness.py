@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import re
+import shutil
 import ssl
 import subprocess
 import tempfile
@@ -52,7 +53,8 @@ class Cluster:
 
     def start_verify(self, *options: object) -> Callable[[], None]:
         """Returns what waits for its verdict."""
-        process = self.start("./starling", "verify", *options, stdout=subprocess.PIPE)
+        record = Path(tempfile.mkdtemp(dir=self.folder), "history")
+        process = self.start("./starling", "verify", "--record", record, *options, stdout=subprocess.PIPE)
 
         def check() -> None:
             report = process.communicate()[0].decode()
@@ -114,9 +116,18 @@ def until(what: str, holds: Callable[[], Found]) -> Found:
 
 @contextlib.contextmanager
 def scratch_cluster(nodes: int) -> Iterator[Cluster]:
-    """Goes to the project's root, and installs the balancers from Debian if need be. Nothing is started yet."""
+    """Goes to the project's root, and installs the balancers from Debian if need be. Nothing is started yet.
+    After a failure, the folder with the record and the logs is kept."""
     os.chdir(Path(__file__).resolve().parents[1])
     os.environ["PATH"] += ":/usr/sbin"
     subprocess.run([".ci/need", "nginx:nginx", "haproxy:haproxy"], check=True)
-    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
-        yield Cluster(Path(folder), stack, nodes)
+    folder = tempfile.mkdtemp()
+    try:
+        with contextlib.ExitStack() as stack:
+            yield Cluster(Path(folder), stack, nodes)
+    except (Exception, KeyboardInterrupt):
+        subprocess.run([".ci/evidence", folder], check=True)
+        folder = ""
+        raise
+    finally:
+        shutil.rmtree(folder, ignore_errors=True)

@@ -1,7 +1,7 @@
 // The page on a cluster with a space whose leader is lost, for an admin and for a token of that space.
 import assert from 'node:assert/strict';
 import { randomUUID } from 'node:crypto';
-import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { mkdtempSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { after, before, test } from 'node:test';
 import { openPage, PORT, shows, starling, until } from './harness.js';
@@ -55,7 +55,6 @@ after(async () => {
   await Promise.all(views.map(({ browser }) => browser.close()));
   for (const { run } of nodes) run.signal('SIGKILL');
   await Promise.all(nodes.map(({ run }) => run.ended));
-  rmSync(folder, { recursive: true });
 });
 
 test('counts no removed object', () => inBoth((page) => shows(page, '#total-objects', /^49$/)));

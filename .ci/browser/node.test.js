@@ -1,7 +1,7 @@
 // The page on one ordinary node with tokens, whose objects the test places itself.
 import assert from 'node:assert/strict';
 import { randomUUID } from 'node:crypto';
-import { mkdtempSync, rmSync, writeFileSync } from 'node:fs';
+import { mkdtempSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { after, before, test } from 'node:test';
 import { dragRider, drawArea, openPage, paintedPixels, photograph, PORT, shows, starling, until } from './harness.js';
@@ -89,7 +89,6 @@ before(async () => {
 after(async () => {
   await browser?.close();
   await stopNode();
-  rmSync(folder, { recursive: true });
 });
 
 test('asks for a token until it gets a good one, and has no demo controls', async () => {
