@@ -14,13 +14,13 @@ final class OutputOptions {
     @Option(names = "--trace", description = "Print a line of figures for every second, on stderr.")
     boolean trace;
 
-    /** Returns the exit code. A run in which nothing could be checked has shown nothing to be right. */
+    /** Returns the exit code. */
     int print(Figures figures, Verdict verdict) {
         JsonNode all = figures.toJson(verdict);
         System.out.println(Summary.of(all));
         if (json) {
             System.out.println(all);
         }
-        return verdict.wrong() == 0 && verdict.checked() > 0 ? 0 : 1;
+        return verdict.passes() ? 0 : 1;
     }
 }

@@ -69,7 +69,8 @@ public final class Figures {
                 .put("longestStaleMs", all.get(Count.LONGEST_STALE_MICROS) / 1000)
                 .put("longestAckGapMs", all.get(Count.LONGEST_ACK_GAP_MICROS) / 1000)
                 .put("checked", verdict.checked())
-                .put("wrong", verdict.wrong());
+                .put("wrong", verdict.wrong())
+                .put("countFailed", verdict.countFailed());
         putJudgement(json);
         ObjectNode oracle = json.putObject("oracle").put("fleetCounted", verdict.counted());
         ObjectNode checked = oracle.putObject("checked");

@@ -51,6 +51,7 @@ public final class Summary {
             """;
     private static final String VERDICT =
             "Oracle        {/checked} answers checked, {/oracle/fleetCounted} objects counted, {/wrong} wrong";
+    private static final String COUNT_FAILED = ". FAILED: the fleet could not be counted";
 
     private Summary() {}
 
@@ -59,7 +60,8 @@ public final class Summary {
                 + (figures.has("stadium") ? STADIUM : "")
                 + (figures.has("overload") ? OVERLOAD : "")
                 + (figures.has("fences") ? FENCES : "")
-                + VERDICT;
+                + VERDICT
+                + (figures.path("countFailed").asBoolean() ? COUNT_FAILED : "");
         return FIGURE.matcher(template)
                 .replaceAll(match -> Matcher.quoteReplacement(inWords(figures.at(match.group(1)))));
     }

@@ -131,7 +131,7 @@ public final class Oracle implements Evidence {
     public Verdict finish() {
         checkOlderThan(Integer.MIN_VALUE);
         // Without one part's tiles, the objects in them would seem lost.
-        if (headcount != null && !verdict().wrongByKind().containsKey(Finding.Kind.NO_CENSUS)) {
+        if (headcount != null && !verdict().countFailed()) {
             int found =
                     Headcount.judge(headcount.census(), log, marks, detail -> found(Finding.Kind.LOST_WRITE, detail));
             synchronized (this) {

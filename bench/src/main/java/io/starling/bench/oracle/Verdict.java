@@ -15,6 +15,17 @@ public record Verdict(Map<Sample.Kind, Long> checkedByKind, Map<Finding.Kind, Lo
     }
 
     public long wrong() {
-        return wrongByKind.values().stream().mapToLong(Long::longValue).sum();
+        return wrongByKind.values().stream().mapToLong(Long::longValue).sum()
+                - wrongByKind.getOrDefault(Finding.Kind.NO_CENSUS, 0L);
+    }
+
+    /** Whether the final count got no answer. Nothing was wrong then, but a loss could not have been seen. */
+    public boolean countFailed() {
+        return wrongByKind.containsKey(Finding.Kind.NO_CENSUS);
+    }
+
+    /** A run in which nothing could be checked has shown nothing to be right. */
+    public boolean passes() {
+        return wrong() == 0 && checked() > 0 && !countFailed();
     }
 }

@@ -7,7 +7,9 @@ import io.starling.bench.Plans;
 import io.starling.bench.city.City;
 import io.starling.bench.oracle.Verdict;
 import io.starling.bench.plan.Scenario;
+import io.starling.bench.record.Finding;
 import io.starling.bench.record.Measurements;
+import io.starling.bench.record.Sample;
 import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -129,13 +131,27 @@ class FiguresTest {
         return timeline;
     }
 
+    @Test
+    void aFailedCountFailsTheRunUnderItsOwnName() {
+        var uncounted = new Verdict(Map.of(Sample.Kind.values()[0], 5L), Map.of(Finding.Kind.NO_CENSUS, 1L), -1);
+        JsonNode figures = figures(uncounted, steady(10));
+        assertThat(figures.get("wrong").asInt()).isZero();
+        assertThat(Summary.of(figures)).endsWith("0 wrong. FAILED: the fleet could not be counted");
+        assertThat(uncounted.passes()).isFalse();
+        assertThat(new Verdict(uncounted.checkedByKind(), Map.of(), 9).passes()).isTrue();
+    }
+
     private static JsonNode figures(Timeline... parts) {
+        return figures(new Verdict(Map.of(), Map.of(), 0), parts);
+    }
+
+    private static JsonNode figures(Verdict verdict, Timeline... parts) {
         var measurements = Arrays.stream(parts)
                 .map(part -> Measurements.newBuilder()
                         .setStartMillis(1_000_000)
                         .addAllSeconds(part.encode(CITY.plan().endSecond()))
                         .build())
                 .toList();
-        return new Figures(CITY, measurements).toJson(new Verdict(Map.of(), Map.of(), 0));
+        return new Figures(CITY, measurements).toJson(verdict);
     }
 }

@@ -51,10 +51,10 @@ final class Demo {
             play(server, show);
         }
         Verdict verdict = oracle.finish();
-        boolean right = verdict.wrong() == 0 && verdict.checked() > 0;
+        boolean right = verdict.passes();
         System.out.printf(
                 "%s %,d answers checked against a full scan, %,d vehicles counted, %,d wrong.%n",
-                right ? "All was right:" : "FAILED:",
+                right ? "All was right:" : verdict.countFailed() ? "FAILED to count the fleet:" : "FAILED:",
                 verdict.checked(),
                 Math.max(0, verdict.counted()),
                 verdict.wrong());
