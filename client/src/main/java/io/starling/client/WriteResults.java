@@ -16,5 +16,8 @@ public abstract class WriteResults {
     /** Whether an attempt ended as unknown. A write that then ends as superseded may have been visible meanwhile. */
     public abstract boolean wasUnknown(int index);
 
+    /** The cluster's words if it refused an attempt for lack of memory or for {@code maxIds}, which makes nothing stale. Else empty. */
+    public abstract String lackOfRoom(int index);
+
     public abstract WriteResult get(int index);
 }

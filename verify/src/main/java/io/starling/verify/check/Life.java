@@ -185,7 +185,7 @@ final class Life {
                 .filter(attempt -> attempt.outcome() == Outcome.SUPERSEDED)
                 .mapToLong(Attempt::snapshot)
                 .min()
-                .ifPresent(snapshot -> begin(report, after, snapshot));
+                .ifPresent(snapshot -> begin(report, after, open.isEmpty() ? snapshot : last.getKey(), snapshot));
     }
 
     private void replayRace(List<Operation> race, Times times) {
@@ -314,13 +314,14 @@ final class Life {
         }
         Write write =
                 times.clock.inSnapshotTime(operation.write, snapshot, sightings.getOrDefault(operation.version, 0L));
-        begin(operation, last.getValue().state.after(write, snapshot, true), snapshot);
+        begin(operation, last.getValue().state.after(write, snapshot, true), snapshot, snapshot);
     }
 
-    private void begin(Operation cause, State state, long snapshot) {
+    /** @param earliest the first snapshot in which it may have had its effect */
+    private void begin(Operation cause, State state, long earliest, long snapshot) {
         long from = Math.max(snapshot, spans.lastKey());
         if (!cause.isMark()) {
-            trail.add(spans.lastEntry().getValue().state, state, from);
+            trail.add(spans.lastEntry().getValue().state, state, Math.max(earliest, spans.lastKey()), from);
         }
         spans.put(from, new Span(state));
     }

@@ -134,8 +134,8 @@ final class Stream {
 
     private void onReceipt(Event event, Receipt receipt) {
         @Nullable Standing standing = unanswered.poll();
-        if (standing != null && standing.watch.getQuery().getNearest().hasRoad() && receipt.getNoRoom()) {
-            return; // The node has yet to fetch the map.
+        if (standing != null && receipt.getNoRoom()) {
+            return; // The gateway is at a limit, or has yet to fetch the map.
         }
         if (standing == null
                 || standing.watch.getVersion() != receipt.getVersion()

@@ -17,12 +17,12 @@ final class Trail {
     private final List<Change> changes = new ArrayList<>();
 
     /** A late write that repeats the object's tags and fields gives fences nothing to judge, so they need not notice it. */
-    void add(State before, State after, long snapshot) {
+    void add(State before, State after, long earliest, long snapshot) {
         boolean noticed = !after.version().equals(before.version())
                 || !after.tags().equals(before.tags())
                 || !after.at(snapshot).marks().equals(before.at(snapshot).marks())
                 || !after.fields().values().equals(before.fields().values());
-        changes.add(new Change(after, snapshot, snapshot, noticed));
+        changes.add(new Change(after, earliest, snapshot, noticed));
     }
 
     void addDoubt(State state, long notBefore) {
@@ -33,7 +33,7 @@ final class Trail {
         List<Step<State>> steps = new ArrayList<>();
         long creditedFrom = 0;
         for (Change change : changes) {
-            if (change.certain && change.snapshot > through) {
+            if (change.certain && change.until > through) {
                 break;
             }
             State state = change.state;

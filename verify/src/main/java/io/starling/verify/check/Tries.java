@@ -36,12 +36,14 @@ final class Tries {
     }
 
     private static boolean isExcused(Attempt attempt) {
+        // The Java client retries by itself, so its calls name such a refusal beside their last outcome.
+        String refusal = attempt.outcome() == Outcome.REFUSED
+                ? attempt.event().reply(WriteReply.parser()).getReason()
+                : "";
         return attempt.outcome() == Outcome.INVALID
-                || (attempt.outcome() == Outcome.REFUSED
-                        && NO_ROOM.matcher(attempt.event()
-                                        .reply(WriteReply.parser())
-                                        .getReason())
-                                .find());
+                || NO_ROOM.matcher(refusal).find()
+                || (isCall(attempt.event())
+                        && NO_ROOM.matcher(attempt.detail().getError()).find());
     }
 
     private static boolean isCall(Event event) {

@@ -65,6 +65,7 @@ final class Failover implements Route {
                 reply.setReason(result.outcome() == Outcome.REFUSED ? result.error() : reply.getReason());
                 reply.addDetails(WriteDetail.newBuilder()
                         .setIndex(i)
+                        .setError(results.lackOfRoom(i))
                         .setEpoch(result.epoch())
                         .setSeq(result.seq())
                         .setExpires(result.expires())

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
  * A write that changed an object, or may have.
  *
  * @param report the object's newest report or removal after it
- * @param snapshot the one that applied it; if it is not {@code certain}, the first that may have
+ * @param snapshot the first that may have applied it
  * @param until the last snapshot that may have applied it
  * @param <S> as in {@link Edition}
  */

@@ -133,6 +133,22 @@ final class FenceCases {
                             .superseded(late, 0, 3, 3 * SECOND);
                     return read(s, enter(1, 1), leaveInPlace(3, 4, FENCE));
                 }),
+                wrong(
+                        "late tags that the client may have sent twice explain a leave after the fence's end",
+                        (s, bad) -> {
+                            inside(s)
+                                    .write(update(3, IN).clearTags(), APPLIED, 2 * SECOND)
+                                    .fence(delete("f"), 3 * SECOND)
+                                    .superseded(update(2, OUT).setTags(Writes.tags("free", "van")), 0, 3, 3 * SECOND);
+                            return read(bad ? s : s.byClient(), enter(1, 1), leaveInPlace(3, 4, FENCE));
+                        }),
+                wrong("late tags that the client may have sent twice act after their reply", (s, bad) -> {
+                    inside(s)
+                            .write(update(3, IN).clearTags(), APPLIED, 2 * SECOND)
+                            .superseded(update(2, OUT).setTags(Writes.tags("busy")), 0, 3, 4 * SECOND)
+                            .byClient();
+                    return read(s, enter(1, 1), leaveInPlace(3, bad ? 5 : 3, FILTER));
+                }),
                 wrong("a late write that changes nothing explains a leave at a later snapshot", (s, bad) -> {
                     FenceOp.Builder allEdge = put("f");
                     allEdge.getPutBuilder().getCircleBuilder().setMeters(0.0005);

@@ -63,6 +63,13 @@ final class Script {
                         .setReason(reason));
     }
 
+    /** The Java client got it applied after this refusal. Its reply comes last. */
+    Script retried(Write.Builder write, long snapshot, String refusal) {
+        return write(write, Outcome.APPLIED, snapshot, WriteDetail.newBuilder().setError(refusal))
+                .answeredAfter(5000)
+                .byClient();
+    }
+
     Script unknownUntil(Write.Builder write, long until) {
         return write(
                 write,
@@ -196,6 +203,15 @@ final class Script {
                         .setWatch(
                                 Watch.newBuilder().setName("q").setQuery(query).setMoves(moves)))
                 .frame(WatchFrame.newBuilder().addReceipts(Receipt.newBuilder().setName("q")));
+    }
+
+    Script refusedWatch(Query.Builder query, boolean noRoom) {
+        events.add(Event.noted(Kind.WATCH_OPEN, GATEWAY, nowMicros, nowMicros, ""));
+        return send(WatchOp.newBuilder()
+                        .setWatch(Watch.newBuilder().setName("q").setQuery(query)))
+                .frame(WatchFrame.newBuilder()
+                        .addReceipts(
+                                Receipt.newBuilder().setName("q").setError("no").setNoRoom(noRoom)));
     }
 
     Script ping(long token) {

@@ -455,6 +455,10 @@ class VerdictTest {
                                         30,
                                         Change.newBuilder().addLeft(bad ? 5 : 0).addEntered(B))),
                 new Case(
+                        "a watch is refused, and not for room",
+                        BROKEN_STREAM,
+                        (s, bad) -> s.refusedWatch(nearest(1), !bad)),
+                new Case(
                         "a pong comes early",
                         FALSE_PONG,
                         (s, bad) -> s.watch(all(), true).ping(1).progress(bad ? 19 : 20, 1)),
@@ -531,6 +535,15 @@ class VerdictTest {
                         TRIED_UNMARKED,
                         (s, bad) -> s.refused(
                                         update("c", 1, 3),
+                                        bad ? "past its limit writesPerSecond" : "at its limit maxIds")
+                                .sleep(600)
+                                .glance(20, false)),
+                new Case(
+                        "only a lack of room excuses a write that the client has retried",
+                        TRIED_UNMARKED,
+                        (s, bad) -> s.retried(
+                                        update("c", 1, 3),
+                                        30,
                                         bad ? "past its limit writesPerSecond" : "at its limit maxIds")
                                 .sleep(600)
                                 .glance(20, false)),

@@ -28,6 +28,8 @@ final class Outcomes extends WriteResults {
 
     private @Nullable WriteDetail @Nullable [] details;
 
+    private @Nullable String[] lacksOfRoom = {};
+
     Outcomes(int size) {
         this.size = size;
     }
@@ -52,6 +54,16 @@ final class Outcomes extends WriteResults {
     @Override
     public boolean wasUnknown(int index) {
         return index < until.length && until[index] != 0;
+    }
+
+    @Override
+    public String lackOfRoom(int index) {
+        return index < lacksOfRoom.length ? Objects.requireNonNullElse(lacksOfRoom[index], "") : "";
+    }
+
+    void markNoRoom(int index, String reason) {
+        lacksOfRoom = lacksOfRoom.length < size ? new String[size] : lacksOfRoom;
+        lacksOfRoom[index] = reason;
     }
 
     @Override
