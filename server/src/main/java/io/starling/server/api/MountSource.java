@@ -39,6 +39,11 @@ final class MountSource {
         source = sources.getOrDefault(mountPoint, WHOLE_FILE_SYSTEM);
     }
 
+    /** Whether it is the file that is mounted, and not a folder above it. */
+    boolean isOfFile() {
+        return Files.isRegularFile(Path.of(mountPoint));
+    }
+
     /** Whether the name from which it was mounted now means another file, or none. */
     boolean isGone() throws IOException {
         if (source.equals(WHOLE_FILE_SYSTEM)) {

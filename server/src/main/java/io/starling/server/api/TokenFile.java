@@ -50,6 +50,11 @@ final class TokenFile {
         this.file = file;
         this.clock = clock;
         source = new MountSource(file, mounts);
+        if (source.isOfFile()) {
+            throw BadInput.of(
+                    "%s is mounted by itself, so it would keep its revoked tokens once you replace it outside. Mount its folder instead",
+                    file);
+        }
         seen = read();
         inForce = seen;
         lookedNanos = clock.getAsLong();
@@ -107,8 +112,8 @@ final class TokenFile {
         if (!source.isGone()) {
             return TokenLines.read(file);
         }
-        String fault = file + " is mounted from a file or folder that has been replaced or deleted since. Restart the"
-                + " container. To change tokens without that, mount their folder, and replace only the file";
+        String fault = file + " is mounted from a folder that has been replaced or deleted since. Restart the"
+                + " container. To change tokens without that, replace only the file";
         return new TokenLines(Map.of(), List.of(fault));
     }
 

@@ -98,11 +98,7 @@ class TokenFileTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "/my tokens, /srv/tls/tokens, /srv/tls/tokens//deleted",
-        "/my tokens, /srv/tls/tokens, /srv/tls/tokens~",
-        "'', /srv/tls, /srv/tls.old"
-    })
+    @CsvSource({"'', /srv/tls, /srv/tls//deleted", "'', /srv/tls, /srv/tls.old"})
     void aFileWhoseMountHasLostItsSourceHasNoTokens(String mounted, String source, String later) throws IOException {
         file = Files.move(file, file.resolveSibling("my tokens"));
         tokens = new TokenFile(file, mount(mounted, source), () -> nanos);
@@ -118,9 +114,19 @@ class TokenFileTest {
 
     @Test
     void aNodeDoesNotStartWithSuchAFile() throws IOException {
-        Path mounts = mount("/tokens", "/srv/tls/tokens//deleted");
+        Path mounts = mount("", "/srv/tls//deleted");
 
         assertThatThrownBy(() -> new TokenFile(file, mounts, () -> nanos)).hasMessageContaining("replaced or deleted");
+    }
+
+    /** A start could not tell whether that is the file which the operator edits, or an editor's backup of it. */
+    @ParameterizedTest
+    @CsvSource({"/srv/tls/tokens", "/srv/tls/tokens.bak", "/srv/tls/tokens//deleted"})
+    void norWithAFileThatIsMountedByItself(String source) throws IOException {
+        file = Files.move(file, file.resolveSibling("my tokens"));
+        Path mounts = mount("/my tokens", source);
+
+        assertThatThrownBy(() -> new TokenFile(file, mounts, () -> nanos)).hasMessageContaining("Mount its folder");
     }
 
     @Test
