@@ -1,6 +1,7 @@
 package io.starling.cli;
 
 import io.starling.server.disk.OwnerOnly;
+import io.starling.server.process.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,15 @@ public final class Logs {
         boolean debug = System.getenv("STARLING_DEBUG") != null;
         Held.STARLING.setLevel(debug ? Level.FINE : Level.INFO);
         Held.KAFKA.setLevel(debug ? Level.INFO : Level.WARNING);
+    }
+
+    /** From now on no line blocks its thread. Call {@link NodeProcess#flushLog} before the process ends. */
+    static void neverBlock() {
+        Logger root = Logger.getLogger("");
+        for (Handler handler : root.getHandlers()) {
+            root.removeHandler(handler);
+            root.addHandler(new QueuedLog(handler));
+        }
     }
 
     /** Writes {@code file.0}, and keeps the lines before those in {@code file.1}. */

@@ -167,6 +167,7 @@ final class NodeCommand implements Callable<Integer> {
         if (logFile != null) {
             Logs.toFile(logFile);
         }
+        Logs.neverBlock();
         var node = new AtomicReference<@Nullable NodeProcess>();
         var hook = new Thread(() -> stop(node.get()), "shutdown");
         // A node may wait at its start for as long as its cluster is not upgraded, and be stopped meanwhile.
@@ -180,6 +181,7 @@ final class NodeCommand implements Callable<Integer> {
                 node.set(null);
             }
         } finally {
+            NodeProcess.flushLog();
             Runtime.getRuntime().removeShutdownHook(hook);
         }
     }
@@ -189,6 +191,7 @@ final class NodeCommand implements Callable<Integer> {
         if (node != null) {
             node.stop(Duration.ofSeconds(stopSeconds));
         }
+        NodeProcess.flushLog();
         Runtime.getRuntime().halt(0);
     }
 

@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
+import java.util.logging.Handler;
+import java.util.logging.LogManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -127,9 +129,17 @@ public final class NodeProcess {
         }
     }
 
+    /** Lets the log's last lines out before the process ends. */
+    public static void flushLog() {
+        for (Handler handler : LogManager.getLogManager().getLogger("").getHandlers()) {
+            handler.flush();
+        }
+    }
+
     private static void halt(String where, Throwable failure) {
         try {
             LOG.error("The node stops, because its {} failed: {}", where, failure.getMessage(), failure);
+            flushLog();
         } finally {
             Runtime.getRuntime().halt(FAILED_EXIT_CODE);
         }

@@ -265,8 +265,9 @@ public final class Agent implements Actor {
             env.level().checkRunsAt(next.getLevel());
             if (border.levelAtStart > next.getLevel()) {
                 // As a member it would raise all others.
-                warnOnce("This node does not join, since its folder is marked with level %d and the cluster is at level %d. Empty the folder."
-                        .formatted(border.levelAtStart, next.getLevel()));
+                warnOnce(
+                        "This node does not join, since its folder is marked with level %d and the cluster is at level %d. Empty the folder."
+                                .formatted(border.levelAtStart, next.getLevel()));
                 return;
             }
         }
