@@ -4,6 +4,7 @@ import io.starling.api.Members;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Road;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Place;
 import io.starling.roads.Metric;
@@ -15,11 +16,25 @@ import io.starling.roads.plain.Town;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** A map, and a {@link FullScan} that ranks by its roads. */
-record ByRoad(RoadMap map, RoadOracle oracle, Map<Nearest, Tree> trees) {
+record ByRoad(RoadMap map, Costs costs, Map<Nearest, Tree> trees) {
+    interface Costs {
+        /** Empty if the object has no way to the rider, whose whole tree that is. */
+        OptionalLong of(Report report, long rider, Road.By by, Tree tree);
+    }
+
     ByRoad(Town town) {
-        this(town.map, new RoadOracle(town.roads), new HashMap<>());
+        this(town.map, new RoadOracle(town.roads));
+    }
+
+    ByRoad(RoadMap map, RoadOracle oracle) {
+        this(
+                map,
+                (report, rider, by, tree) -> oracle.cost(
+                        Place.of(report.lonE7(), report.latE7()), report.speedMicros(), report.headingE7(), rider, by),
+                new HashMap<>());
     }
 
     List<Member> answer(Query query, double reachMeters, Map<Integer, Report> fleet, long snapshot) {
@@ -33,15 +48,7 @@ record ByRoad(RoadMap map, RoadOracle oracle, Map<Nearest, Tree> trees) {
         return FullScan.answer(all, Double.POSITIVE_INFINITY, fleet.values(), snapshot).stream()
                 .flatMap(member -> {
                     Report report = fleet.get(member.getKey());
-                    long place = Place.of(report.lonE7(), report.latE7());
-                    return oracle
-                            .cost(
-                                    place,
-                                    report.speedMicros(),
-                                    report.headingE7(),
-                                    rider,
-                                    nearest.getRoad().getBy())
-                            .stream()
+                    return costs.of(report, rider, nearest.getRoad().getBy(), tree).stream()
                             .filter(cost -> cost <= metric.most)
                             .mapToObj(cost -> member.toBuilder()
                                     .setMeters(tree.span((int) cost))

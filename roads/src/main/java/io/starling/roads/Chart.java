@@ -17,8 +17,9 @@ public class Chart {
     // A kept chart begins with a word of counts, and one with the stops' edges. Its stops, its rings and its labels
     // follow.
     private static final int HEAD_WORDS = 2;
-    private static final int COUNT_BITS = 16;
-    private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+
+    /** The cells within a rider's reach list under a million segments, and a tree has some thirty rings. */
+    private static final int STOP_BITS = 24;
 
     Metric metric;
 
@@ -55,9 +56,9 @@ public class Chart {
         stops = kept;
         rings = kept;
         labels = kept;
-        stopCount = (int) kept[0] & COUNT_MASK;
-        ringCount = (int) (kept[0] >> COUNT_BITS) & COUNT_MASK;
-        labelMask = (int) (kept[0] >> (2 * COUNT_BITS));
+        stopCount = (int) kept[0] & ((1 << STOP_BITS) - 1);
+        ringCount = (int) kept[0] >>> STOP_BITS;
+        labelMask = (int) (kept[0] >> Integer.SIZE);
         stopEdges = kept[1];
         stopsAt = HEAD_WORDS;
         ringsAt = stopsAt + stopCount;
@@ -77,7 +78,7 @@ public class Chart {
         int start = HEAD_WORDS + stopCount + RING_WORDS * (keptRings + 1);
         int length = start + mask + 1;
         long[] kept = spare.length >= length && spare.length <= 2 * length ? spare : new long[length];
-        kept[0] = stopCount | (long) keptRings << COUNT_BITS | (long) mask << (2 * COUNT_BITS);
+        kept[0] = stopCount | (long) keptRings << STOP_BITS | (long) mask << Integer.SIZE;
         kept[1] = stopEdges;
         System.arraycopy(stops, 0, kept, HEAD_WORDS, stopCount);
         System.arraycopy(rings, 0, kept, HEAD_WORDS + stopCount, RING_WORDS * (keptRings + 1));

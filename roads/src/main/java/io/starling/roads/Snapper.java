@@ -91,7 +91,21 @@ public final class Snapper {
         rider = true;
         tied.clear();
         search(atLonE7, atLatE7);
+        dropRepeats();
         return tied.size() == spare.length ? tied.toArray(spare) : tied.toLongArray();
+    }
+
+    /** A segment is met in each of its cells. */
+    private void dropRepeats() {
+        long[] snaps = tied.elements();
+        LongArrays.unstableSort(snaps, 0, tied.size());
+        int kept = Math.min(1, tied.size());
+        for (int i = 1; i < tied.size(); i++) {
+            if (snaps[i] != snaps[kept - 1]) {
+                snaps[kept++] = snaps[i];
+            }
+        }
+        tied.size(kept);
     }
 
     /** Reads ever wider boxes of cells, until no segment outside can win. */
@@ -176,9 +190,7 @@ public final class Snapper {
             if (square < nearest.square) {
                 tied.clear();
             }
-            if (!tied.contains(snap | open)) {
-                tied.add(snap | open);
-            }
+            tied.add(snap | open);
         }
         nearest.offer(square, snap | open);
         int way = along > 0 ? Snap.FORWARD : Snap.BACKWARD;

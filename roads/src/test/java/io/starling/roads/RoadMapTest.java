@@ -42,18 +42,21 @@ class RoadMapTest {
     void aWrongFileWithTheRightHashIsRefusedOrHarmless() {
         int[] values = {0, 1, -1, 77, 1 << 20, Integer.MAX_VALUE, Integer.MIN_VALUE};
         int refused = 0;
+        int searched = 0;
         for (int word = Layout.PROFILE; word < town.map.file().limit() / Integer.BYTES; word++) {
             for (int value : values) {
                 ByteBuffer file = copy().putInt(word * Integer.BYTES, value);
                 file.putLong(Layout.HASH * Integer.BYTES, Layout.hashOf(file));
                 try {
                     search(RoadMap.open(file));
+                    searched++;
                 } catch (BadInput expected) {
                     refused++;
                 }
             }
         }
-        assertThat(refused).isBetween(1, values.length * (town.map.file().limit() / Integer.BYTES - 100));
+        assertThat(refused).isGreaterThan(searched);
+        assertThat(searched).isGreaterThan(100);
     }
 
     @Test

@@ -281,12 +281,23 @@ final class Ranking implements ChangeWriter.Ruler {
                 : ruler(row).tree();
         int cost = chart == null ? Metric.FAR : chart.cost(snap);
         if (chart != null && cost != Metric.FAR) {
-            return chart.span(cost);
+            return checked(row, place, chart.span(cost));
         }
         if (guard(row) == SEES_ALL) {
             ruler(row).fellShort = true;
         }
         return Double.POSITIVE_INFINITY;
+    }
+
+    /**
+     * The span, or infinity if it is below the great circle, as on no map that has passed its inspection. A query hears only of
+     * objects within its spans, so it would keep such a one's slot after that has become another's.
+     */
+    double checked(int row, long place, double span) {
+        long centre = centre(row);
+        double cosLat = Double.longBitsToDouble(rows.words[row + COS_LAT]);
+        double meters = Sphere.meters(Place.lon(centre), Place.lat(centre), cosLat, Place.lon(place), Place.lat(place));
+        return span >= meters ? span : Double.POSITIVE_INFINITY;
     }
 
     /** For the thread that has this ranking. */

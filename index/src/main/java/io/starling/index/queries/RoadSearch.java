@@ -202,7 +202,11 @@ final class RoadSearch {
                 meters.set(left, meters.getFloat(i));
                 snaps.set(left++, snap);
             } else if (!query.hasOverlappingGrids() || ranking.find(query.row, slot) == Ranking.NONE) {
-                ranking.offer(query.row, slot, tree.span(cost), query.wanted);
+                ranking.offer(
+                        query.row,
+                        slot,
+                        ranking.checked(query.row, fleet.table.place(slot), tree.span(cost)),
+                        query.wanted);
             }
         }
         slots.size(left);
