@@ -21,6 +21,11 @@ public final class Mail {
         env.send(to, Envelope.newBuilder().setLedger(message).build(), traffic);
     }
 
+    /** How large a page for a reader may be now. It is small while the link is full, so that readers cannot swamp that. */
+    public static int pageBytes(Env env, Address to, int usualBytes) {
+        return env.hasRoom(to, Traffic.LIVE) ? usualBytes : usualBytes / 64;
+    }
+
     public static void sendRepair(Env env, Address to, LedgerMessage.Builder message) {
         env.send(to, Envelope.newBuilder().setLedger(message).build(), Traffic.REPAIR);
     }

@@ -53,9 +53,14 @@ public interface FencePort {
         }
     }
 
-    /** A fence's members. */
+    /** A fence's members, which several callers may be given. */
     interface Visitors {
         long heldBytes();
+
+        /** What each reader of its parts takes beside those. */
+        default long partBytes() {
+            return 0;
+        }
 
         /** Sorts them, which is no work for an actor or an event loop. There is at least one part. */
         Iterator<FenceMembers> parts();

@@ -1,15 +1,12 @@
 package io.starling.cluster.ledger;
 
-import io.starling.api.v1.Fence;
 import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.catalog.Edition;
+import io.starling.cluster.env.Sidework;
 import io.starling.cluster.ledger.events.EventCopy;
 import io.starling.cluster.ledger.events.EventRepair;
 import io.starling.cluster.ledger.events.EventServer;
-import io.starling.cluster.wire.CatalogAsk;
-import io.starling.cluster.wire.CatalogResult;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.EventsAsk;
 import io.starling.cluster.wire.EventsFrom;
@@ -30,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class FenceService {
     private static final int MOST_WAITING_ASKS = 10_000;
     private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final int PAGE_BYTES = 256 << 10;
-    private static final int PAGE_FENCES_AT_A_PLACE = 2_000;
 
     final FenceStore store;
     final CatalogRepair catalogRepair;
@@ -43,6 +38,7 @@ final class FenceService {
     private final ShardCopies copies;
     private final StepBacklog backlog;
     private final EventServer server;
+    private final CatalogPages pages;
     private final long startNanos;
     private final List<Waiting> waiting = new ArrayList<>();
 
@@ -55,7 +51,9 @@ final class FenceService {
         this.backlog = backlog;
         store.useLane(lane);
         catalogRepair = new CatalogRepair(env, lane, store);
-        members = new MemberReads(env, copies);
+        var sidework = new Sidework(env);
+        members = new MemberReads(env, copies, sidework);
+        pages = new CatalogPages(env, store, copies, sidework);
         spaces = new SpaceService(env, store, copies);
         server = new EventServer(store.events, this::eventCopy);
         repair = new EventRepair(
@@ -183,15 +181,8 @@ final class FenceService {
             }
             return due;
         }
-        long snapshot = -1;
-        for (ShardCopy copy : copies) {
-            snapshot = store.covers(copy) ? Math.max(snapshot, copy.snapshot) : snapshot;
-        }
-        if (snapshot >= ask.getCatalogAsk().getFloor()) {
-            send(
-                    to,
-                    FenceMessage.newBuilder()
-                            .setCatalogResult(page(ask.getCatalogAsk()).setSnapshot(snapshot)));
+        if (pages.snapshot() >= ask.getCatalogAsk().getFloor()) {
+            pages.onAsk(to, ask.getCatalogAsk());
             return true;
         }
         return overdue;
@@ -205,32 +196,6 @@ final class FenceService {
             }
         }
         return true;
-    }
-
-    private CatalogResult.Builder page(CatalogAsk ask) {
-        var result = CatalogResult.newBuilder().setToken(ask.getToken());
-        if (ask.getForwarders()) {
-            return result.addAllForwarders(store.catalog.forwarders().stream()
-                    .filter(each -> SpacePrefix.spaceOf(each.getName()) == ask.getSpace())
-                    .toList());
-        } else if (!ask.getOnly().isEmpty()) {
-            Edition only = store.catalog.named(ask.getOnly(), Long.MAX_VALUE);
-            return only == null
-                    ? result
-                    : result.addFences(only.stored().getRow().getPut());
-        }
-        int bytes = 0;
-        for (Edition edition : ask.hasPlace()
-                ? store.catalog.fencesAfter(ask.getSpace(), ask.getAfter(), ask.getPlace(), PAGE_FENCES_AT_A_PLACE + 1)
-                : store.catalog.fencesAfter(ask.getSpace(), ask.getAfter())) {
-            if (bytes >= PAGE_BYTES || (ask.hasPlace() && result.getFencesCount() == PAGE_FENCES_AT_A_PLACE)) {
-                return result.setMore(true);
-            }
-            Fence fence = edition.stored().getRow().getPut();
-            result.addFences(fence);
-            bytes += fence.getSerializedSize();
-        }
-        return result;
     }
 
     private @Nullable EventCopy eventCopy(int shard) {

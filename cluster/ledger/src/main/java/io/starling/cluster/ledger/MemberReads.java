@@ -1,14 +1,10 @@
 package io.starling.cluster.ledger;
 
-import io.starling.api.v1.Member;
-import io.starling.api.v1.StoredObject;
 import io.starling.cluster.copies.Mail;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.catalog.Edition;
-import io.starling.cluster.ledger.fences.Arrival;
-import io.starling.cluster.ledger.fences.TableFences;
-import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.env.Sidework;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.LedgerMessage;
@@ -16,194 +12,198 @@ import io.starling.cluster.wire.MembersAsk;
 import io.starling.cluster.wire.MembersResult;
 import io.starling.cluster.wire.ShardMembers;
 import io.starling.cluster.wire.Visitor;
-import java.util.ArrayList;
+import io.starling.model.SpacePrefix;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers who is inside a fence. A few members are read at once, and many from an image of their table, page by page. */
+/** Answers who is inside a fence. A step only sets the members aside, and they are sent page by page as {@link Sidework}. */
 final class MemberReads {
-    private static final int MOST_READ_AT_ONCE = 256;
     private static final int PAGE_MEMBERS = 4096;
     private static final int MOST_HOLDS = 1024;
-    /** Each image holds a copy of all that changes while it lives. */
-    private static final int MOST_IMAGES_PER_SHARD = 4;
-
     private static final long ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A list is put in order when its first member is wanted. */
+    private static final int NANOS_PER_SORTED = 200;
+
+    /** One read of one gateway, whatever its attempt. Those differ in the lower half of their tokens. */
+    private record Reader(Address from, int read) {}
 
     private final Env env;
     private final ShardCopies copies;
-    private final Map<Long, Hold> holds = new LinkedHashMap<>();
-    private final int[] images = new int[Shards.COUNT];
+    private final Sidework sidework;
+    private final Map<Reader, Hold> holds = new LinkedHashMap<>();
+    private final ShardMemberLists[] lists = new ShardMemberLists[Shards.COUNT];
 
     private static final class Hold {
+        final Reader reader;
         final MembersAsk first;
-        final Address from;
+        final long shards;
+
         /** Several threads may fill it at once, each for its own shards. */
-        final @Nullable Part[] parts = new Part[Shards.COUNT];
+        final ShardMemberLists.@Nullable MemberList[] parts = new ShardMemberLists.MemberList[Shards.COUNT];
 
         @Nullable
         MembersAsk unanswered;
 
+        /** The only one that is still wanted. */
+        @Nullable
+        Page page;
+
         long askedNanos;
 
-        Hold(MembersAsk first, Address from) {
+        Hold(Reader reader, MembersAsk first) {
+            this.reader = reader;
             this.first = first;
-            this.from = from;
+            shards = first.getShardsList().stream().mapToLong(Masks::of).reduce(0, Masks::or);
         }
     }
 
-    /** One shard's members, by their place in the order of arrival. */
-    private record Part(
-            ShardMembers head,
-            IntFunction<Visitor> members,
-            @Nullable TableImage image) {
-        static Part without(int shard, long snapshot, ShardMembers.State state) {
-            var head = ShardMembers.newBuilder()
-                    .setShard(shard)
-                    .setSnapshot(snapshot)
-                    .setState(state);
-            return new Part(head.build(), List.<Visitor>of()::get, null);
-        }
-    }
-
-    MemberReads(Env env, ShardCopies copies) {
+    MemberReads(Env env, ShardCopies copies, Sidework sidework) {
         this.env = env;
         this.copies = copies;
+        this.sidework = sidework;
+        Arrays.setAll(lists, shard -> new ShardMemberLists(env.room(), shard));
     }
 
+    /** A new attempt ends the one before, and so does an ask for no shards. */
     void onAsk(Address from, MembersAsk ask) {
-        if (holds.size() < MOST_HOLDS || holds.containsKey(ask.getToken())) {
-            Hold hold = holds.computeIfAbsent(ask.getToken(), token -> new Hold(ask, from));
+        var reader = new Reader(from, (int) (ask.getToken() >>> Integer.SIZE));
+        Hold hold = holds.get(reader);
+        if (hold != null && (hold.first.getToken() != ask.getToken() || ask.getShardsCount() == 0)) {
+            end(hold);
+        }
+        if (ask.getShardsCount() > 0 && (holds.size() < MOST_HOLDS || holds.containsKey(reader))) {
+            hold = holds.computeIfAbsent(reader, unused -> new Hold(reader, ask));
             hold.unanswered = ask;
             hold.askedNanos = env.nanos();
-            flush();
+            answerIfRead(hold);
         }
     }
 
-    /** The copy's next step has this snapshot. Several threads may call it at once, each for its own shards. */
-    void beforeStep(ShardCopy copy, long snapshot) {
+    /**
+     * The copy's next step has this snapshot. Several threads may call it at once, each for its own shards. Returns the
+     * nanoseconds that it should have taken.
+     */
+    long beforeStep(ShardCopy copy, long snapshot) {
         if (holds.isEmpty()) {
-            return;
+            return 0;
         }
         for (Hold hold : holds.values()) {
             long wanted = hold.first.getSnapshot();
             if (copy.snapshot <= wanted
                     && wanted < snapshot
                     && hold.parts[copy.shard] == null
-                    && hold.first.getShardsList().contains(copy.shard)) {
-                hold.parts[copy.shard] = read(copy, hold.first.getFence());
+                    && (hold.shards & Masks.of(copy.shard)) != 0) {
+                hold.parts[copy.shard] = lists[copy.shard].take(copy, hold.first.getFence());
             }
         }
+        return lists[copy.shard].endStep();
     }
 
     void flush() {
-        if (!holds.isEmpty()) {
-            holds.values().removeIf(hold -> answer(hold) && release(hold));
-        }
+        holds.values().forEach(this::answerIfRead);
     }
 
     void tick() {
-        holds.values().removeIf(hold -> env.nanos() - hold.askedNanos > ABANDONED_NANOS && release(hold));
+        holds.values().stream()
+                .filter(hold -> env.nanos() - hold.askedNanos > ABANDONED_NANOS)
+                .toList()
+                .forEach(this::end);
     }
 
-    private Part read(ShardCopy copy, String name) {
-        TableFences fences = copy.table.fences;
-        Edition fence = fences.named(name);
-        long snapshot = copy.snapshot;
-        if (fence == null || !fences.isSettled(fence)) {
-            return Part.without(
-                    copy.shard, snapshot, fence == null ? ShardMembers.State.NO_FENCE : ShardMembers.State.UNSETTLED);
-        }
-        ShardMembers head = ShardMembers.newBuilder()
-                .setShard(copy.shard)
-                .setSnapshot(snapshot)
-                .setTotal(fences.countIn(fence))
-                .build();
-        if (head.getTotal() <= MOST_READ_AT_ONCE) {
-            List<Visitor> members = fences.arrivals(fence).stream()
-                    .map(arrival -> visitor(arrival, copy.table.stored(arrival.slot(), snapshot)))
-                    .toList();
-            return new Part(head, members::get, null);
-        } else if (images[copy.shard] >= MOST_IMAGES_PER_SHARD) {
-            return Part.without(copy.shard, snapshot, ShardMembers.State.MISSED);
-        }
-        images[copy.shard]++;
-        TableImage image = copy.table.image();
-        Supplier<List<Arrival>> arrivals = fences.arrivalsForLater(fence);
-        IntFunction<Visitor> members = place -> {
-            Arrival arrival = arrivals.get().get(place);
-            return visitor(arrival, image.stored(arrival.slot(), snapshot).orElseThrow());
-        };
-        return new Part(head, members, image);
-    }
-
-    /** Answers the last ask if all its shards are read. Returns whether no further one is to be expected. */
-    private boolean answer(Hold hold) {
+    /** Begins to answer the last ask if all its shards are read. */
+    private void answerIfRead(Hold hold) {
         MembersAsk ask = hold.unanswered;
         if (ask == null) {
-            return false;
+            return;
         }
-        List<Part> parts = new ArrayList<>();
         for (int shard : ask.getShardsList()) {
             ShardCopy copy = copies.get(shard);
-            Part part = hold.parts[shard];
-            if (part == null && copy != null && !copy.stranded && copy.snapshot <= ask.getSnapshot()) {
-                return false;
+            if (hold.parts[shard] == null && copy != null && !copy.stranded && copy.snapshot <= ask.getSnapshot()) {
+                return;
             }
-            parts.add(part != null ? part : Part.without(shard, 0, ShardMembers.State.MISSED));
         }
         hold.unanswered = null;
-        boolean whole = true;
-        var result = MembersResult.newBuilder().setToken(ask.getToken());
-        // A large shard's first page sorts it, so an answer begins one such at most.
-        int room = PAGE_MEMBERS;
-        for (int i = 0; i < parts.size(); i++) {
-            Part part = parts.get(i);
-            int next = i < ask.getSkipsCount() ? ask.getSkips(i) : 0;
-            ShardMembers.Builder page = part.head.toBuilder().setSkip(next);
-            for (; next < page.getTotal() && room > 0; room--) {
-                page.addMembers(part.members.apply(next++));
-            }
-            whole &= next >= page.getTotal();
-            result.addShards(page);
-        }
-        Mail.send(
-                env,
-                hold.from,
-                LedgerMessage.newBuilder().setFences(FenceMessage.newBuilder().setMembersResult(result)));
-        return whole && ask.getShardsCount() == hold.first.getShardsCount();
+        hold.page = new Page(hold, ask);
+        sidework.add(SpacePrefix.spaceOf(ask.getFence()), hold.page);
     }
 
-    private boolean release(Hold hold) {
-        for (Part part : hold.parts) {
-            if (part != null && part.image != null) {
-                part.image.close();
-                images[part.head.getShard()]--;
-            }
-        }
-        return true;
+    private void end(Hold hold) {
+        holds.remove(hold.reader);
+        hold.page = null;
+        Arrays.stream(hold.parts).filter(Objects::nonNull).forEach(ShardMemberLists.MemberList::release);
+        Arrays.fill(hold.parts, null);
     }
 
-    private static Visitor visitor(Arrival arrival, StoredObject object) {
-        var member = Member.newBuilder()
-                .setId(object.getId())
-                .setEpoch(object.getEpoch())
-                .setSeq(object.getSeq())
-                .setLonE7(object.getLonE7())
-                .setLatE7(object.getLatE7())
-                .setReported(object.hasFixTime() ? object.getFixTime() * 1000 : object.getReported())
-                .addAllTags(object.getTagsList())
-                .addAllMarks(object.getMarksList());
-        return Visitor.newBuilder()
-                .setMember(member)
-                .setEntered(arrival.enteredMillis())
-                .setSnapshot(arrival.snapshot())
-                .setOrdinal(arrival.ordinal())
-                .build();
+    private final class Page implements Sidework.Job {
+        private final Hold hold;
+        private final MembersAsk ask;
+        private final MembersResult.Builder result = MembersResult.newBuilder();
+        private ShardMembers.@Nullable Builder begun;
+        private int members;
+        private int bytes;
+        private boolean whole = true;
+
+        Page(Hold hold, MembersAsk ask) {
+            this.hold = hold;
+            this.ask = ask;
+        }
+
+        @Override
+        public boolean isOver() {
+            return !equals(hold.page);
+        }
+
+        @Override
+        public long work(long mostNanos) {
+            int mostBytes = Mail.pageBytes(env, hold.reader.from, Mail.ENOUGH_BYTES);
+            long nanos = 0;
+            while (result.getShardsCount() < ask.getShardsCount()) {
+                if (nanos >= mostNanos) {
+                    return nanos;
+                }
+                nanos += addMember(members < PAGE_MEMBERS && bytes < mostBytes);
+            }
+            Mail.send(
+                    env,
+                    hold.reader.from,
+                    LedgerMessage.newBuilder()
+                            .setFences(FenceMessage.newBuilder().setMembersResult(result.setToken(ask.getToken()))));
+            hold.page = null;
+            if (whole) {
+                end(hold);
+            }
+            return nanos;
+        }
+
+        /** Adds the present shard's next member, or goes on to the next shard. */
+        private long addMember(boolean hasRoom) {
+            int index = result.getShardsCount();
+            ShardMemberLists.MemberList part = hold.parts[ask.getShards(index)];
+            if (part == null) {
+                result.addShardsBuilder().setShard(ask.getShards(index)).setState(ShardMembers.State.MISSED);
+                return 0;
+            } else if (begun == null) {
+                begun = part.head.toBuilder().setSkip(index < ask.getSkipsCount() ? ask.getSkips(index) : 0);
+            }
+            int next = begun.getSkip() + begun.getMembersCount();
+            if (!hasRoom || next >= begun.getTotal()) {
+                whole &= next >= begun.getTotal();
+                result.addShards(begun);
+                begun = null;
+                return 0;
+            }
+            Visitor member = part.members.apply(next);
+            begun.addMembers(member);
+            members++;
+            bytes += member.getSerializedSize();
+            return ShardMemberLists.NANOS_PER_MEMBER
+                    + (long) ShardMemberLists.NANOS_PER_BYTE * member.getSerializedSize()
+                    + (next == 0 ? (long) NANOS_PER_SORTED * begun.getTotal() : 0);
+        }
     }
 }

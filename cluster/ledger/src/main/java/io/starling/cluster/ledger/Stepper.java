@@ -34,6 +34,9 @@ final class Stepper {
     /** A slice ends once its fences have taken so many tests, which no plan can foresee. Its events wait in memory until then. */
     private static final long SLICE_TESTS = 1 << 20;
 
+    /** Members that are set aside for readers count as tests. */
+    private static final int NANOS_PER_TEST = 4;
+
     /** A node that is late takes up to so many slices at once, for each so many steps that it lacks. */
     private static final int MOST_STRETCH = 4;
 
@@ -241,14 +244,14 @@ final class Stepper {
                 // An export from a time in which the cluster did not serve would lack the marks that this prolongs.
                 boolean served = next.step.getDownMicros() == 0;
                 reads.onUnchangedThrough(copy, served ? snapshot - 1 : copy.snapshot);
-                fences.members.beforeStep(copy, snapshot);
+                long readTests = fences.members.beforeStep(copy, snapshot) / NANOS_PER_TEST;
                 rows += copy.take(
                         next,
                         fences.store.catalog,
                         applier,
                         (batch, exceptions) -> applied.add(new Applied(batch, copy.shard, snapshot, exceptions)));
-                if (copy.table.fences.stepTests() > 0) {
-                    sliceTests.addAndGet(copy.table.fences.stepTests());
+                if (copy.table.fences.stepTests() + readTests > 0) {
+                    sliceTests.addAndGet(copy.table.fences.stepTests() + readTests);
                 }
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);

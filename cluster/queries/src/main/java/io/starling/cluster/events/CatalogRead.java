@@ -4,13 +4,12 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.CatalogAsk;
 import io.starling.cluster.wire.CatalogResult;
 import io.starling.cluster.wire.FenceMessage;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Reads one page of the catalog, which every ledger node has whole. */
-final class CatalogRead<T> extends Errand {
+final class CatalogRead<T> extends Lookup {
     private final CatalogAsk.Builder ask;
     private final Reply<T> reply;
     private final Function<CatalogResult, T> shown;
@@ -18,18 +17,33 @@ final class CatalogRead<T> extends Errand {
     private long askedNanos;
 
     CatalogRead(FenceReads reads, CatalogAsk.Builder ask, Reply<T> reply, Function<CatalogResult, T> shown) {
-        super(reads);
+        super(reads, ask.getSpace());
         this.ask = ask;
         this.reply = reply;
         this.shown = shown;
     }
 
     @Override
-    void advance(long nowNanos) {
-        Optional<String> failure = failure(arrivedNanos, nowNanos);
-        if (failure.isPresent()) {
-            fail(failure.get());
-        } else if (hasPassedBarrier() && (asked.isEmpty() || nowNanos - askedNanos > HEDGE_NANOS << asked.size())) {
+    int callers() {
+        return reply.isAbandoned() ? 0 : 1;
+    }
+
+    @Override
+    boolean continues() {
+        return !ask.getAfter().isEmpty();
+    }
+
+    @Override
+    void onAnswerAhead(String node, long nowNanos) {
+        if (asked.contains(node)) {
+            askedNanos = nowNanos;
+            heardNanos = nowNanos;
+        }
+    }
+
+    @Override
+    void proceed(long nowNanos) {
+        if (asked.isEmpty() || nowNanos - askedNanos > HEDGE_NANOS << asked.size()) {
             if (asked.isEmpty()) {
                 ask.setToken(nextToken()).setFloor(reads.barrier.floor());
             }

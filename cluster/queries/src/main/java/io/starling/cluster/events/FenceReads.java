@@ -6,6 +6,7 @@ import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Sidework;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.timeline.Timeline;
@@ -21,6 +22,8 @@ import java.util.function.DoubleConsumer;
 /** Drives a gateway's reads of fences, members and events, within the actor of its queries. */
 public final class FenceReads {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+    /** Of one space. */
     private static final int MOST_OTHER_READS = 1_000;
 
     /** A reader that has caught up asks each ledger node at most this often, and many readers less often. */
@@ -33,9 +36,13 @@ public final class FenceReads {
 
     private static final int MOST_SHARD_QUOTA_BYTES = 32 << 10;
 
+    /** Slow reads of members hold up no read of definitions. */
+    private record LineKey(int space, boolean ofMembers) {}
+
     final Env env;
     final Timeline timeline;
     final ReadBarrier barrier;
+    final Sidework sidework;
     final ShardMap shardMap = new ShardMap();
     final DoubleConsumer sentBytes;
     volatile long cluster;
@@ -48,15 +55,17 @@ public final class FenceReads {
 
     private final long heapBytes;
     private final Map<Integer, Errand> errands = new LinkedHashMap<>();
+    private final Map<LineKey, LookupLine> lines = new LinkedHashMap<>();
     private final Timer tick;
     private final DoubleConsumer readersGauge;
     private int readers;
 
-    public FenceReads(Env env, Timeline timeline, ReadBarrier barrier, long heapBytes) {
+    public FenceReads(Env env, Timeline timeline, ReadBarrier barrier, Sidework sidework, long heapBytes) {
         this.env = env;
         this.timeline = timeline;
         this.barrier = barrier;
         this.heapBytes = heapBytes;
+        this.sidework = sidework;
         tick = new Timer(env, this::advance);
         sentBytes = env.meters().counter("events_read_bytes_total", "Stored size of the events passed to readers.");
         readersGauge = env.meters().gauge("event_readers", "Open streams of fences' events.");
@@ -87,6 +96,9 @@ public final class FenceReads {
         if (errand != null && !errand.over) {
             errand.onAnswer(node, answer, env.nanos());
             advance(errand);
+            if (errand instanceof Lookup lookup) {
+                lineOf(lookup).onAnswer(lookup, node, env.nanos());
+            }
         }
     }
 
@@ -104,17 +116,31 @@ public final class FenceReads {
                 errand.fail(atLimit(FenceRules.READERS));
             } else if (streams && readers >= Limits.SPACE_SHARES * FenceRules.READERS) {
                 errand.fail(atLimit(Limits.SPACE_SHARES * FenceRules.READERS));
-            } else if (!streams && errands.size() - readers >= MOST_OTHER_READS) {
-                errand.fail("The node already has " + MOST_OTHER_READS + " reads of fences open. Try again shortly.");
+            } else if (errand instanceof Lookup lookup && lineOf(lookup).size() >= MOST_OTHER_READS) {
+                errand.fail(atLimitOfReads(MOST_OTHER_READS));
+            } else if (!streams && errands.size() - readers >= Limits.SPACE_SHARES * MOST_OTHER_READS) {
+                errand.fail(atLimitOfReads(Limits.SPACE_SHARES * MOST_OTHER_READS));
             } else {
                 do {
                     errand.number = env.random().nextInt() | 1;
                 } while (errands.putIfAbsent(errand.number, errand) != null);
                 readers += streams ? 1 : 0;
+                if (errand instanceof Lookup lookup) {
+                    lineOf(lookup).add(lookup);
+                }
                 advance(errand);
                 tick.setBy(env.nanos() + TICK_NANOS);
             }
         });
+    }
+
+    private LookupLine lineOf(Lookup lookup) {
+        return lines.computeIfAbsent(
+                new LineKey(lookup.space, lookup instanceof MembersRead), unused -> new LookupLine());
+    }
+
+    private static String atLimitOfReads(int reads) {
+        return "The node already has " + reads + " reads of fences open. Try again shortly.";
     }
 
     private long readersOf(int space) {
@@ -137,6 +163,7 @@ public final class FenceReads {
 
     private void advance() {
         errands.values().forEach(this::advance);
+        lines.values().removeIf(line -> !line.review(env.nanos()));
         errands.values().removeIf(errand -> errand.over);
         readers = (int)
                 errands.values().stream().filter(EventReader.class::isInstance).count();

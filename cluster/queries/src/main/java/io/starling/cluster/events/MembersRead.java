@@ -19,20 +19,26 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /**
  * Reads a fence's members. Tables keep no old versions, so it names a snapshot a little ahead, at which one copy of each
  * shard sets them aside. If one misses that, or has not settled, it tries a later snapshot.
+ *
+ * <p>All who ask for one fence while it waits in its line share it.
  */
-final class MembersRead extends Errand {
+final class MembersRead extends Lookup {
     private static final long FIRST_LEAD_MICROS = MILLISECONDS.toMicros(20);
     private static final int MOST_DOUBLINGS = 4;
+
+    /** A reply may start a thread. */
+    private static final long NANOS_PER_REPLY = 100_000;
 
     /** A load of many fences keeps the tables scanning for long. */
     private static final long SETTLING_NANOS = SECONDS.toNanos(30);
 
     private final String fence;
-    private final Reply<Optional<FencePort.Visitors>> reply;
+    private final List<Reply<Optional<FencePort.Visitors>>> replies = new ArrayList<>(1);
 
     /** By node, the shards that are not complete. */
     private final Map<String, List<Integer>> awaited = new TreeMap<>();
@@ -45,22 +51,41 @@ final class MembersRead extends Errand {
     /** 0 between attempts. */
     private long snapshot;
 
-    private long heardNanos;
     private long expectedNanos;
 
     MembersRead(FenceReads reads, String fence, Reply<Optional<FencePort.Visitors>> reply) {
-        super(reads);
+        super(reads, SpacePrefix.spaceOf(fence));
         this.fence = fence;
-        this.reply = reply;
-        heardNanos = arrivedNanos;
+        replies.add(reply);
     }
 
     @Override
-    void advance(long nowNanos) {
-        Optional<String> failure = failure(heardNanos, nowNanos);
-        if (failure.isPresent() || reply.isAbandoned()) {
-            fail(failure.orElse("The caller has gone."));
-        } else if (snapshot == 0 && nowNanos - arrivedNanos > SETTLING_NANOS) {
+    int callers() {
+        replies.removeIf(Reply::isAbandoned);
+        return replies.size();
+    }
+
+    @Override
+    Object subject() {
+        return fence;
+    }
+
+    @Override
+    void absorb(Lookup same) {
+        replies.addAll(((MembersRead) same).replies);
+    }
+
+    @Override
+    void onAnswerAhead(String node, long nowNanos) {
+        if (awaited.containsKey(node)) {
+            heardNanos = nowNanos;
+            expectedNanos = nowNanos;
+        }
+    }
+
+    @Override
+    void proceed(long nowNanos) {
+        if (snapshot == 0 && attempts > 0 && nowNanos - arrivedNanos > SETTLING_NANOS) {
             fail("The cluster is still finding the members of new or changed fences. Try again shortly.");
         } else if (snapshot == 0) {
             attempt(nowNanos);
@@ -121,9 +146,6 @@ final class MembersRead extends Errand {
     }
 
     private void attempt(long nowNanos) {
-        if (!hasPassedBarrier()) {
-            return;
-        }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Optional<String> node = reads.shardMap.reader(shard, attempts, shunned);
             if (node.isEmpty()) {
@@ -145,8 +167,11 @@ final class MembersRead extends Errand {
         ask(node, FenceMessage.newBuilder().setMembersAsk(ask));
     }
 
-    /** Ends the attempt. */
+    /** Ends the attempt, also at the nodes that may still keep members for it. */
     private void forget() {
+        if (snapshot != 0) {
+            awaited.keySet().forEach(node -> askFor(node, List.of()));
+        }
         reads.env.room().charge(-visitors.heldBytes());
         visitors = new VisitorList();
         awaited.clear();
@@ -156,14 +181,25 @@ final class MembersRead extends Errand {
 
     private void finish(Optional<FencePort.Visitors> found) {
         over = true;
+        tellAll(reply -> reply.done(found), visitors.heldBytes());
         forget();
-        reply.done(found);
     }
 
     @Override
     void fail(String reason) {
         over = true;
         forget();
-        reply.unavailable(reason);
+        tellAll(reply -> reply.unavailable(reason), 0);
+    }
+
+    /** The bytes stay charged until the last caller has them. */
+    private void tellAll(Consumer<Reply<Optional<FencePort.Visitors>>> outcome, long bytes) {
+        if (replies.size() <= 1) {
+            replies.forEach(outcome);
+            return;
+        }
+        reads.env.room().charge(bytes);
+        replies.forEach(reply -> reads.sidework.add(space, NANOS_PER_REPLY, () -> outcome.accept(reply)));
+        reads.sidework.add(space, 0, () -> reads.env.room().charge(-bytes));
     }
 }

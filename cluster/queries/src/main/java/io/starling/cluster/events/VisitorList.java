@@ -13,14 +13,18 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 
-/** A fence's members as the shards have sent them. They stay encoded until their part is asked for. */
+/** A fence's members as the shards have sent them. They stay encoded until their part is asked for, by any number of threads. */
 final class VisitorList implements FencePort.Visitors {
     private static final int OVERHEAD_BYTES = 80;
-    private static final int PART_BYTES = 512 << 10;
+    private static final int PART_BYTES = 32 << 10;
+
+    /** A parsed member takes so many times its encoded size. */
+    private static final int PARSED_TIMES = 8;
 
     private final List<Entry> entries = new ArrayList<>();
     private final FenceMembers.Builder head = FenceMembers.newBuilder();
     private long heldBytes;
+    private boolean sorted;
 
     private record Entry(Position arrival, long entered, ByteString member) {}
 
@@ -49,8 +53,17 @@ final class VisitorList implements FencePort.Visitors {
     }
 
     @Override
-    public Iterator<FenceMembers> parts() {
-        entries.sort(Comparator.comparing(Entry::arrival));
+    public long partBytes() {
+        return PARSED_TIMES * Math.min(heldBytes / 2, PART_BYTES);
+    }
+
+    @Override
+    public synchronized Iterator<FenceMembers> parts() {
+        if (!sorted) {
+            sorted = true;
+            entries.sort(Comparator.comparing(Entry::arrival));
+        }
+        FenceMembers common = head.build();
         Iterator<Entry> rest = entries.iterator();
         return new Iterator<>() {
             private boolean begun;
@@ -63,7 +76,7 @@ final class VisitorList implements FencePort.Visitors {
             @Override
             public FenceMembers next() {
                 begun = true;
-                FenceMembers.Builder part = head.clone();
+                FenceMembers.Builder part = common.toBuilder();
                 for (int bytes = 0; rest.hasNext() && bytes < PART_BYTES; ) {
                     Entry entry = rest.next();
                     bytes += entry.member.size();

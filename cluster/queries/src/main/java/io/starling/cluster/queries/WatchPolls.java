@@ -4,6 +4,7 @@ import io.starling.api.v1.ListedWatch;
 import io.starling.api.v1.WatchList;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Sidework;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.streams.Mailbox;
@@ -50,16 +51,18 @@ public final class WatchPolls {
     private final Mailbox mailbox;
     private final Timeline timeline;
     private final Streams streams;
+    private final Sidework sidework;
     private final int actors;
     private final Map<Long, Poll> open = new HashMap<>();
     private List<Peer> gateways = List.of();
     private long calls;
 
-    WatchPolls(Env env, Mailbox mailbox, Timeline timeline, Streams streams, int actors) {
+    WatchPolls(Env env, Mailbox mailbox, Timeline timeline, Streams streams, Sidework sidework, int actors) {
         this.env = env;
         this.mailbox = mailbox;
         this.timeline = timeline;
         this.streams = streams;
+        this.sidework = sidework;
         this.actors = actors;
         calls = env.incarnation();
     }
@@ -91,11 +94,14 @@ public final class WatchPolls {
     void onPoll(Address from, WatchPoll poll) {
         var answer = WatchPollAnswer.newBuilder().setCall(poll.getCall()).setActors(actors);
         if (poll.hasEnd()) {
-            answer.setEnded(streams.roll.end(poll.getSpace(), poll.getEnd()));
+            answer(from, answer.setEnded(streams.roll.end(poll.getSpace(), poll.getEnd())));
         } else {
-            answer.setList(streams.roll.list(poll.getSpace(), poll.getList()));
+            streams.roll.list(poll.getSpace(), poll.getList(), sidework, list -> answer(from, answer.setList(list)));
         }
-        env.send(from, Envelope.newBuilder().setWatchPollAnswer(answer).build(), Traffic.LIVE);
+    }
+
+    private void answer(Address to, WatchPollAnswer.Builder answer) {
+        env.send(to, Envelope.newBuilder().setWatchPollAnswer(answer).build(), Traffic.LIVE);
     }
 
     void onAnswer(String node, WatchPollAnswer answer) {

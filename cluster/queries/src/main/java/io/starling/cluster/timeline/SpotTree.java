@@ -78,8 +78,8 @@ final class SpotTree {
     }
 
     private void search(int node, int from, int to, Spots.Shape shape, Touch touch) {
-        touch.steps++;
-        if (!bounds[node].overlaps(shape.bounds()) || !touch.mayGainBy(oldestNanos[node])) {
+        touch.spend(1);
+        if (touch.isSpent() || !bounds[node].overlaps(shape.bounds()) || !touch.mayGainBy(oldestNanos[node])) {
             return;
         } else if (to - from > LEAF_SPOTS) {
             int middle = (from + to) >>> 1;
@@ -87,10 +87,12 @@ final class SpotTree {
             search(2 * node + 1, middle, to, shape, touch);
             return;
         }
-        touch.steps += STEPS_PER_LEAF;
+        touch.spend(STEPS_PER_LEAF);
         for (int at = from; at < to; at++) {
             Spot spot = spots[at];
-            if (spot.until > touch.from && shape.bounds().contains(spot.lonE7, spot.latE7) && shape.holds(spot)) {
+            if (spot.until > touch.from
+                    && shape.bounds().contains(spot.lonE7, spot.latE7)
+                    && shape.holds(spot, touch.effort)) {
                 touch.add(spot);
             }
         }

@@ -2,6 +2,7 @@ package io.starling.cluster.timeline;
 
 import io.starling.cluster.env.Freshness;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Effort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,12 +19,17 @@ public final class Spots {
         Box bounds();
 
         /** Takes one within the bounds. */
-        boolean holds(Spot spot);
+        boolean holds(Spot spot, Effort effort);
 
         /** Unless it is null, the shape holds just the spots with these ids. */
         @Nullable
         Set<String> ids();
     }
+
+    /** That of all one-shot queries, which share its budget. */
+    private final Touch shared = new Touch(Touch.STEPS);
+
+    private long sharedNanos;
 
     final List<Spot> anywhere = new ArrayList<>();
     private final List<SpotTree> trees = new ArrayList<>();
@@ -38,6 +44,13 @@ public final class Spots {
     /** It changes whenever a spot ends, or is forgotten. */
     public long endings() {
         return endings;
+    }
+
+    /** For the search of one more one-shot query. It may be spent already. */
+    public Touch touchForOneShot(long nowNanos) {
+        shared.earn(Touch.STEPS, Math.abs(nowNanos - sharedNanos), Touch.STEPS_PER_QUERY);
+        sharedNanos = nowNanos;
+        return shared;
     }
 
     /** Whether any spot has been tried before this time. */

@@ -10,6 +10,7 @@ import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.Sidework;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Shards;
@@ -181,7 +182,7 @@ class EventReaderTest {
         var timeline = new Timeline(env, new Accounts());
         var barrier = new ReadBarrier(env);
         barrier.onCut(Cut.newBuilder().setFloor(NEWEST).setAskedNanos(nanos + 1).build());
-        var reads = new FenceReads(env, timeline, barrier, 1 << 18);
+        var reads = new FenceReads(env, timeline, barrier, new Sidework(env), 1 << 18);
         View view = View.newBuilder()
                 .setCluster(CLUSTER)
                 .addAllShards(Collections.nCopies(

@@ -6,6 +6,10 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Query;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Reply;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,5 +56,26 @@ class BatchesTest {
         rig.world.runFor(millis(500));
 
         assertThat(callers.outcomes).hasSize(5).containsOnly("answered");
+    }
+
+    /** The gateway is never without an area that waits for its first result. Only a batch refers to its reply. */
+    @Test
+    void anAnsweredBatchIsLetGoWhileOtherQueriesWait() {
+        List<WeakReference<Object>> replies = new ArrayList<>();
+        for (int cut = 0; cut < 100; cut++) {
+            for (int i = 0; i < 100; i++) {
+                rig.gateway.query(square(0, 0, Town.STEPS), Reply.of(answer -> {}, reason -> {}));
+            }
+            if (cut < 10) {
+                Reply<List<Answers>> reply = Reply.of(all -> callers.outcomes.add("answered"), callers.outcomes::add);
+                replies.add(new WeakReference<>(reply));
+                rig.gateway.queryAll(CORNERS, reply);
+            }
+            rig.world.runFor(millis(10));
+        }
+        assertThat(callers.outcomes).hasSize(10).containsOnly("answered");
+
+        System.gc();
+        assertThat(replies).allMatch(reply -> reply.refersTo(null));
     }
 }

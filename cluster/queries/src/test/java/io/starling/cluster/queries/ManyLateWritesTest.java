@@ -3,10 +3,15 @@ package io.starling.cluster.queries;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Query;
+import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.LateSpot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +47,25 @@ final class ManyLateWritesTest {
 
         assertThat(wide.progress.getStale()).isTrue();
         assertThat(bystander.allFresh()).isTrue();
+    }
+
+    @Test
+    void soAreTheLaterAnswersOfABatchWhileAnOrdinaryQueryIsStillJudged() {
+        lateWritesAt(800_000);
+        List<Answer> answers = new ArrayList<>();
+        rig.gateway.queryAll(
+                IntStream.range(0, 200).mapToObj(i -> circle(10, 10_000 + i)).toList(),
+                Reply.of(all -> all.forEach(each -> answers.add(each.decoded())), Assertions::fail));
+        rig.world.runFor(millis(500));
+
+        assertThat(answers).hasSize(200);
+        assertThat(answers.stream().filter(answer -> !answer.getStale()).count())
+                .as("answers that were tested against all 20,000")
+                .isBetween(1L, 20L);
+
+        rig.gateway.query(circle(20, 100), Reply.of(one -> answers.add(0, one.decoded()), Assertions::fail));
+        rig.world.runFor(millis(200));
+        assertThat(answers).hasSize(201).first().matches(answer -> !answer.getStale());
     }
 
     private void lateWritesAt(int offsetE7) {

@@ -201,6 +201,11 @@ public final class Exchange implements Budget.Holder {
         }
     }
 
+    @Override
+    public void cutOff() {
+        channel.abortAfter(0);
+    }
+
     /** Runs on the event loop when the response has room again. By default the body hears of that, as a lull. */
     public void whenRoom(Runnable task) {
         onRoom = task;
@@ -304,9 +309,17 @@ public final class Exchange implements Budget.Holder {
 
     /** Writes the whole response. */
     public void answer(Use<LineOutput> writer) throws IOException {
-        LineOutput output = new LineOutput(response::send);
-        writer.accept(output);
-        output.finish(response::end);
+        try (Workers.AnswerTurn turn = workers.answerTurn()) {
+            LineOutput output = new LineOutput((piece, length) -> {
+                turn.end();
+                response.send(piece, length);
+                if (!channel.eventLoop().inEventLoop()) {
+                    turn.await();
+                }
+            });
+            writer.accept(output);
+            output.finish(response::end);
+        }
     }
 
     /** Runs a task here, and turns what it throws into a response. */
@@ -314,6 +327,7 @@ public final class Exchange implements Budget.Holder {
         if (isDone()) {
             return;
         }
+        memory.pin();
         try {
             try {
                 task.run();
@@ -327,6 +341,8 @@ public final class Exchange implements Budget.Holder {
             }
         } catch (IOException gone) {
             channel.close();
+        } finally {
+            memory.unpin();
         }
     }
 

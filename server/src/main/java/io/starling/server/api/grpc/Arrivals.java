@@ -8,8 +8,10 @@ import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.intake.Connection;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
     private final AtomicLong keptBytes = new AtomicLong();
     private long headerBytes;
     private @Nullable Http2Load load;
+    private volatile @Nullable Connection connection;
     private boolean asked;
     private volatile @Nullable Holdings holdings;
     private volatile boolean onlySmall;
@@ -67,7 +70,8 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
 
     @Override
     public void serverCallStarted(ServerCallInfo<?, ?> call) {
-        load = Http2Load.of(Objects.requireNonNull(call.getAttributes().get(GrpcService.CONNECTION)));
+        connection = Objects.requireNonNull(call.getAttributes().get(GrpcService.CONNECTION));
+        load = Http2Load.of(connection);
         headerBytes += Strings.nullToEmpty(call.getAuthority()).length();
         load.onStarted(headerBytes);
     }
@@ -138,6 +142,12 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
     @Override
     public void evict(String reason) {
         onFull.accept(reason);
+    }
+
+    /** gRPC keeps what has arrived until the client has read the call's end. */
+    @Override
+    public void cutOff() {
+        Optional.ofNullable(connection).ifPresent(open -> open.abortAfter(0));
     }
 
     @Override

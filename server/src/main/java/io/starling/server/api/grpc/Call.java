@@ -101,6 +101,9 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         return message;
     }
 
+    /** Called when the call has closed, just before its account does. It must let go of what it has not sent. */
+    void dropAnswer() {}
+
     /** Called once, when the call is over for whatever reason. */
     void release() {}
 
@@ -192,9 +195,22 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Ends the call at once. gRPC completes it only when the client has read all, so its memory is given back here. */
     final synchronized void fail(Status status, String reason) {
         waiting.clear();
-        memory.close();
         lastWord = status.withDescription(reason);
         sendWaiting();
+        dropAnswer();
+        memory.close();
+    }
+
+    /** What the task holds stays counted until it returns, even if the call ends meanwhile. */
+    final void onWorker(Runnable task) {
+        memory.pin();
+        workers.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                memory.unpin();
+            }
+        });
     }
 
     /** A reply that fails the call when the node cannot answer, or when the consumer finds bad input. */
@@ -248,7 +264,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
         } else {
             deferredMessages++;
-            workers.execute(() -> {
+            onWorker(() -> {
                 workers.parse(bytes, taking);
                 memory.give(bytes);
                 connection().post(this::onDeferredTaken);
@@ -287,6 +303,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             closed = true;
             waiting.clear();
         }
+        dropAnswer();
         memory.close();
         onOver.run();
         release();

@@ -86,7 +86,8 @@ final class FenceCall<T> extends SingleCall<T> {
         fences.members(request.getFence(), reply(found -> {
             if (found.isEmpty()) {
                 fail(Status.NOT_FOUND, "there is no fence " + BadInput.quote(request.getFence()));
-            } else if (memory.addAnswer(found.get().heldBytes())) {
+            } else if (memory.shareAnswer(found.get(), found.get().heldBytes())
+                    && memory.addAnswer(found.get().partBytes())) {
                 withRoom(() -> sendAll(found.get().parts()));
             } else {
                 fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
@@ -95,7 +96,7 @@ final class FenceCall<T> extends SingleCall<T> {
     }
 
     private void sendAll(Iterator<FenceMembers> parts) {
-        send(parts.next());
+        send(workers.inTurn(() -> parts.next().toByteString()));
         withRoom(parts.hasNext() ? () -> sendAll(parts) : this::finish);
     }
 
@@ -164,14 +165,22 @@ final class FenceCall<T> extends SingleCall<T> {
 
     private void withRoom(Runnable next) {
         paused.set(next);
+        if (isClosed()) {
+            dropAnswer();
+        }
         drained();
+    }
+
+    @Override
+    void dropAnswer() {
+        paused.set(null);
     }
 
     @Override
     void drained() {
         Runnable next = waitingBytes() == 0 && !isClosed() ? paused.getAndSet(null) : null;
         if (next != null) {
-            workers.execute(next);
+            onWorker(next);
         }
     }
 

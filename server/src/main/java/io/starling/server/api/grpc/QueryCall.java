@@ -51,11 +51,11 @@ final class QueryCall<T> extends SingleCall<T> {
     }
 
     private <A> Reply<A> sending(boolean small, Function<A, Answers> parts) {
-        Executor assembler = small ? Runnable::run : workers;
+        Executor assembler = small ? Runnable::run : this::onWorker;
         return reply(value -> {
             Answers answer = parts.apply(value);
             if (memory.addAnswer(answer.heldBytes())) {
-                assembler.execute(() -> sendSome(answer));
+                assembler.execute(() -> sendSome(answer, false));
             } else {
                 fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
             }
@@ -66,19 +66,27 @@ final class QueryCall<T> extends SingleCall<T> {
     void drained() {
         Answers parts = waitingBytes() == 0 ? paused.getAndSet(null) : null;
         if (parts != null) {
-            workers.execute(() -> sendSome(parts));
+            onWorker(() -> sendSome(parts, true));
         }
     }
 
-    /** Assembles parts only as fast as the client takes them. */
-    private void sendSome(Answers parts) {
-        while (parts.hasNext() && !isClosed()) {
+    @Override
+    void dropAnswer() {
+        paused.set(null);
+    }
+
+    /** Assembles parts only as fast as the client takes them. The first waits for no turn, and a small answer has no other. */
+    private void sendSome(Answers parts, boolean begun) {
+        for (boolean first = !begun; parts.hasNext() && !isClosed(); first = false) {
             if (waitingBytes() > 0) {
                 paused.set(parts);
+                if (isClosed()) {
+                    dropAnswer();
+                }
                 drained();
                 return;
             }
-            send(parts.next());
+            send(first ? parts.next() : workers.inTurn(parts::next));
         }
         finish();
     }

@@ -3,7 +3,10 @@ package io.starling.server.api.guard;
 import io.starling.cluster.env.NodeRoom;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When they are short, whoever holds them pays. First to go are the callers who keep the node waiting. Then new calls
  * are refused, while older ones may take a little more. Beyond that, the largest goes.
+ *
+ * <p>A call that is ended still holds its bytes, so they count against the others until it has let go and closed its account.
  */
 public final class Budget {
     public static final long NOT_WAITING = Long.MAX_VALUE;
@@ -32,16 +37,32 @@ public final class Budget {
 
     private static final long SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A call that was ended has this long to tell its caller why, while its bytes are needed. */
+    static final long PARTING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** A call that can be ended to free its bytes. */
     public interface Holder {
         /** Since when its bytes have waited for the caller to read or to send, or {@link #NOT_WAITING}. */
         long waitingSince();
 
-        /** Its account is closed already. Called without any lock. */
+        /** It should drop what it holds, and then close its account. Called without any lock. */
         void evict(String reason);
+
+        /** It was evicted long ago, and must not wait for its caller any longer. */
+        default void cutOff() {}
     }
 
-    private record Candidate(Account account, Holder holder, long bytes) {}
+    /** What several calls hold together. */
+    private static final class Common {
+        final Account account;
+        int holders;
+
+        Common(Account account) {
+            this.account = account;
+        }
+    }
+
+    private record Candidate(Account account, long bytes) {}
 
     private final String what;
     private final long limitBytes;
@@ -49,6 +70,11 @@ public final class Budget {
     private final Executor evictor;
     private final DoubleConsumer evictions;
     private final AtomicLong usedBytes = new AtomicLong();
+
+    /** The part of those that evicted calls have yet to give back. */
+    private final AtomicLong partingBytes = new AtomicLong();
+
+    private final Map<Object, Common> commons = new IdentityHashMap<>();
     private final Set<Account> evictable = ConcurrentHashMap.newKeySet();
     private @Nullable Budget whole;
     private @Nullable NodeRoom room;
@@ -100,6 +126,17 @@ public final class Budget {
         return usedBytes.addAndGet(bytes);
     }
 
+    private void countParting(long bytes) {
+        if (whole != null) {
+            whole.countParting(bytes);
+        }
+        partingBytes.addAndGet(bytes);
+    }
+
+    private long stayingBytes() {
+        return usedBytes.get() - partingBytes.get();
+    }
+
     public Account open() {
         return new Account(null);
     }
@@ -119,12 +156,18 @@ public final class Budget {
         if (nowNanos - searchedNanos >= SEARCH_NANOS) {
             searchedNanos = nowNanos;
             evictDownTo(limit / 2, nowNanos - GRACE_NANOS, "it kept the node waiting");
+            cutOffLingerers(nowNanos);
         }
         if (asker.holder == null || (whole == null && nowNanos - asker.openedNanos < GRACE_NANOS)) {
             return usedBytes.get() <= limit;
         }
-        if (usedBytes.get() > limit + limit / 8) {
+        if (stayingBytes() > limit + limit / 8) {
             evictDownTo(limit, NOT_WAITING, "it held the most");
+        }
+        // The room of those who are parting is not free yet, so only the modest may grow into it.
+        if (usedBytes.get() > limit + limit / 4
+                && asker.heldBytes > Math.max(LEAST_EVICTED_BYTES, limit / Math.max(1, evictable.size()))) {
+            evict(List.of(asker), "it held more than its share");
         }
         return !asker.evicted;
     }
@@ -134,22 +177,66 @@ public final class Budget {
         List<Candidate> candidates = new ArrayList<>();
         for (Account account : evictable) {
             Holder holder = account.holder;
-            if (holder != null && account.heldBytes >= LEAST_EVICTED_BYTES && holder.waitingSince() <= sinceNanos) {
-                candidates.add(new Candidate(account, holder, account.heldBytes));
+            if (holder != null
+                    && !account.evicted
+                    && account.heldBytes >= LEAST_EVICTED_BYTES
+                    && holder.waitingSince() <= sinceNanos) {
+                candidates.add(new Candidate(account, account.heldBytes));
             }
         }
         candidates.sort(Comparator.comparingLong(Candidate::bytes).reversed());
-        int count = 0;
-        for (; count < candidates.size() && usedBytes.get() > mostBytes; count++) {
-            candidates.get(count).account.evicted = true;
-            candidates.get(count).account.close();
+        List<Account> chosen = new ArrayList<>();
+        long excessBytes = stayingBytes() - mostBytes;
+        for (int i = 0; i < candidates.size() && excessBytes > 0; i++) {
+            chosen.add(candidates.get(i).account);
+            excessBytes -= candidates.get(i).bytes;
         }
-        if (count > 0) {
-            List<Candidate> evicted = candidates.subList(0, count);
+        evict(chosen, why);
+    }
+
+    private void evict(List<Account> accounts, String why) {
+        List<Holder> holders = new ArrayList<>();
+        for (Account account : accounts) {
+            if (account.holder != null && account.markEvicted()) {
+                holders.add(account.holder);
+            }
+        }
+        if (!holders.isEmpty()) {
             String reason = refusal() + ". This call was ended since " + why;
-            evictions.accept(count);
-            evictor.execute(() -> evicted.forEach(candidate -> candidate.holder.evict(reason)));
+            evictions.accept(holders.size());
+            evictor.execute(() -> holders.forEach(holder -> holder.evict(reason)));
         }
+    }
+
+    private void cutOffLingerers(long nowNanos) {
+        for (Account account : evictable) {
+            if (account.holder != null && account.evicted && nowNanos - account.evictedNanos > PARTING_NANOS) {
+                account.evictedNanos = nowNanos;
+                evictor.execute(account.holder::cutOff);
+            }
+        }
+    }
+
+    private boolean join(Object thing, long bytes) {
+        Common common;
+        boolean first;
+        synchronized (commons) {
+            common = commons.computeIfAbsent(thing, unused -> new Common(open()));
+            first = common.holders++ == 0;
+        }
+        return !first || common.account.add(bytes);
+    }
+
+    private void leave(Object thing) {
+        Common common;
+        synchronized (commons) {
+            common = Objects.requireNonNull(commons.get(thing));
+            if (--common.holders > 0) {
+                return;
+            }
+            commons.remove(thing);
+        }
+        common.account.close();
     }
 
     private String refusal() {
@@ -164,6 +251,10 @@ public final class Budget {
         private volatile boolean evicted;
         private boolean listed;
         private boolean closed;
+        private volatile long evictedNanos;
+        private int pins;
+        private boolean closing;
+        private @Nullable Object shared;
 
         private Account(@Nullable Holder holder) {
             this.holder = holder;
@@ -187,6 +278,10 @@ public final class Budget {
                 }
                 heldBytes += bytes;
                 used = charge(bytes);
+                if (evicted) {
+                    countParting(bytes);
+                    return bytes <= 0;
+                }
                 if (!listed && holder != null && heldBytes >= LEAST_EVICTED_BYTES) {
                     listed = evictable.add(this);
                 }
@@ -199,13 +294,59 @@ public final class Budget {
             return bytes <= SMALL_ANSWER_BYTES || take(bytes);
         }
 
+        /** The same for the one answer of a call that other calls may have too. It counts once, until the last of them closes. */
+        public boolean shareAnswer(Object answer, long bytes) {
+            if (bytes <= SMALL_ANSWER_BYTES) {
+                return true;
+            }
+            boolean fits = join(answer, bytes);
+            synchronized (this) {
+                if (fits && !closed) {
+                    shared = answer;
+                    return true;
+                }
+            }
+            leave(answer);
+            return fits;
+        }
+
         public void give(long bytes) {
             add(-bytes);
         }
 
+        /** A thread begins to work on what the call holds. Until it {@link #unpin}s, closing gives nothing back. */
+        public synchronized void pin() {
+            pins++;
+        }
+
+        public synchronized void unpin() {
+            if (--pins == 0 && closing) {
+                close();
+            }
+        }
+
+        private synchronized boolean markEvicted() {
+            if (evicted || closed) {
+                return false;
+            }
+            evictedNanos = clock.getAsLong();
+            evicted = true;
+            countParting(heldBytes);
+            return true;
+        }
+
+        /** Only for who has dropped all that the call held, apart from what a pinning thread has. */
         public synchronized void close() {
+            closing = true;
+            if (pins > 0) {
+                return;
+            }
             give(heldBytes);
             closed = true;
+            if (shared != null) {
+                leave(shared);
+                shared = null;
+            }
             if (listed) {
                 evictable.remove(this);
             }

@@ -7,6 +7,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Threads for work that would hold up an event loop or an actor. Each task starts at once, since one may wait long. */
 public final class Workers implements Executor, AutoCloseable {
@@ -29,11 +30,13 @@ public final class Workers implements Executor, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final Semaphore heavyTurns;
+    private final Semaphore answerTurns;
     private final Semaphore onlyTurn = new Semaphore(1, true);
 
-    /** @param heavyAtOnce how many large inputs may be parsed at a time */
+    /** @param heavyAtOnce how many large inputs may be parsed at a time, and how many long answers made */
     public Workers(int heavyAtOnce) {
         heavyTurns = new Semaphore(heavyAtOnce, true);
+        answerTurns = new Semaphore(heavyAtOnce, true);
     }
 
     @Override
@@ -53,6 +56,46 @@ public final class Workers implements Executor, AutoCloseable {
     /** The same for an input that cost its caller little to send. All those together get one core. */
     public void parseAlone(Runnable parsing) {
         runInTurn(onlyTurn, parsing);
+    }
+
+    /** For the calling worker, which makes one long answer. */
+    public AnswerTurn answerTurn() {
+        return new AnswerTurn();
+    }
+
+    /** Makes one piece of a long answer on the calling worker, in its turn. */
+    public <T> T inTurn(Supplier<T> piece) {
+        try (AnswerTurn turn = answerTurn()) {
+            turn.await();
+            return piece.get();
+        }
+    }
+
+    /**
+     * Long answers take turns at a few cores, piece by piece. Otherwise their threads would outnumber the actors' at the
+     * scheduler. Whoever has a turn must end it before waiting for anything.
+     */
+    public final class AnswerTurn implements AutoCloseable {
+        private boolean held;
+
+        private AnswerTurn() {}
+
+        public void await() {
+            answerTurns.acquireUninterruptibly();
+            held = true;
+        }
+
+        public void end() {
+            if (held) {
+                held = false;
+                answerTurns.release();
+            }
+        }
+
+        @Override
+        public void close() {
+            end();
+        }
     }
 
     private static void runInTurn(Semaphore turns, Runnable parsing) {

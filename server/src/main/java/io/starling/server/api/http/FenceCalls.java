@@ -34,6 +34,9 @@ final class FenceCalls {
 
     private static final String MEMBERS = "/members";
 
+    /** A parsed fence takes so many times its encoded size. */
+    private static final int PARSED_TIMES = 6;
+
     private FenceCalls() {}
 
     static void list(Exchange exchange) {
@@ -51,6 +54,10 @@ final class FenceCalls {
 
     private static void list(Exchange exchange, String after, BiConsumer<String, Reply<FencePort.Page>> pages) {
         pages.accept(after, exchange.reply(page -> {
+            long bytes = (long) PARSED_TIMES * page.fences().getSerializedSize();
+            if (!exchange.memory.add(bytes) && bytes > WholeBody.FREE_BYTES) {
+                throw Refusal.unavailable(exchange.memory.refusal());
+            }
             exchange.response.type(Response.JSON_LINES);
             var output = new LineOutput(exchange.response::send);
             for (Fence fence : page.fences().getFencesList()) {
@@ -58,6 +65,7 @@ final class FenceCalls {
             }
             if (page.more()) {
                 output.finish();
+                exchange.memory.give(bytes);
                 list(exchange, page.lastName(), pages);
             } else {
                 output.finish(exchange.response::end);
@@ -84,7 +92,8 @@ final class FenceCalls {
     }
 
     private static void members(Exchange exchange, FencePort.Visitors visitors) throws IOException {
-        if (!exchange.memory.addAnswer(visitors.heldBytes())) {
+        if (!exchange.memory.shareAnswer(visitors, visitors.heldBytes())
+                || !exchange.memory.addAnswer(visitors.partBytes())) {
             throw Refusal.unavailable(exchange.memory.refusal());
         }
         exchange.answer(output -> {

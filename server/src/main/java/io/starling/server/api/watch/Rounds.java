@@ -5,6 +5,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.Standstill;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ final class Rounds {
     private boolean taskDue;
     private boolean choreDue;
     private boolean retryDue;
+    private boolean over;
     private @Nullable Runnable afterRound;
     private @Nullable String lastWord;
     private @Nullable String takenLastWord;
@@ -62,6 +64,7 @@ final class Rounds {
 
     void start() {
         exchange.whenRoom(() -> connection.post(run));
+        exchange.whenOver(this::onOver);
         onWritten();
     }
 
@@ -171,17 +174,32 @@ final class Rounds {
             }
             onWritten();
         } else {
-            dropFrames();
+            dropAll();
         }
     }
 
-    private synchronized void dropFrames() {
+    /** The stream's bytes are no longer counted, though timers and the gateway may know of it for a while yet. */
+    private synchronized void onOver() {
+        over = true;
+        lastWord = Objects.requireNonNullElse(lastWord, "");
+        if (!writing) {
+            writing = true;
+            dropAll();
+        }
+    }
+
+    private synchronized void dropAll() {
+        lines.abandon();
         filling = new Frames();
         taken = new Frames();
         recount();
     }
 
     private synchronized void onWritten() {
+        if (over) {
+            dropAll();
+            return;
+        }
         backlogBytes -= taken.bytes();
         taken.clear();
         recount();

@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cluster.env.NodeRoom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class BudgetTest {
     private static final long MB = 1 << 20;
 
     private final List<String> evicted = new ArrayList<>();
+    private final List<String> cutOff = new ArrayList<>();
     private long nowNanos;
+
+    /** Whether evicted calls keep their bytes, as one does whose worker waits for a slow reader. */
+    private boolean lingering;
+
     private final Budget budget = new Budget("room", 80 * MB, () -> nowNanos, Runnable::run, count -> {});
 
     private Budget.Account call(String name, long megabytes, boolean waiting) {
         long since = waiting ? nowNanos : Budget.NOT_WAITING;
+        var own = new AtomicReference<Budget.Account>();
         Budget.Account account = budget.open(new Budget.Holder() {
             @Override
             public long waitingSince() {
@@ -25,8 +32,17 @@ class BudgetTest {
             @Override
             public void evict(String reason) {
                 evicted.add(name);
+                if (!lingering) {
+                    own.get().close();
+                }
+            }
+
+            @Override
+            public void cutOff() {
+                cutOff.add(name);
             }
         });
+        own.set(account);
         assertThat(account.take(megabytes * MB)).isTrue();
         return account;
     }
@@ -73,6 +89,64 @@ class BudgetTest {
         assertThat(modest.add(2 * MB)).isTrue();
         assertThat(evicted).containsExactly("greedy");
         assertThat(modest.add(90 * MB)).isFalse();
+        assertThat(budget.fullness()).isZero();
+    }
+
+    @Test
+    void anEvictedCallsBytesKeepNewcomersOutUntilItLetsGoAndEndNoModestCall() {
+        lingering = true;
+        Budget.Account modest = call("modest", 1, false);
+        Budget.Account greedy = call("greedy", 79, false);
+        nowNanos += Budget.GRACE_NANOS;
+
+        assertThat(greedy.add(40 * MB)).isFalse();
+        assertThat(modest.add(MB)).isTrue();
+        assertThat(call("new", 0, false).take(MB)).isFalse();
+        assertThat(evicted).containsExactly("greedy");
+        assertThat(cutOff).isEmpty();
+
+        nowNanos += 10 * Budget.GRACE_NANOS;
+        assertThat(call("later", 0, false).take(MB)).isFalse();
+        assertThat(cutOff).containsExactly("greedy");
+
+        greedy.close();
+        call("last", 70, false);
+    }
+
+    @Test
+    void noCallGrowsLargeInTheRoomOfOneThatHasYetToLetGo() {
+        lingering = true;
+        Budget.Account first = call("first", 1, false);
+        Budget.Account second = call("second", 1, false);
+        nowNanos += Budget.GRACE_NANOS;
+
+        assertThat(first.add(100 * MB)).isFalse();
+        assertThat(second.take(60 * MB)).isFalse();
+    }
+
+    @Test
+    void aClosedCallCountsWhileAThreadStillWorksOnIt() {
+        Budget.Account gone = call("gone", 40, false);
+        gone.pin();
+        gone.close();
+        assertThat(budget.fullness()).isEqualTo(0.5);
+
+        gone.unpin();
+        assertThat(budget.fullness()).isZero();
+    }
+
+    @Test
+    void aSharedAnswerCountsOnceAndUntilItsLastReaderHasClosed() {
+        var answer = new Object();
+        Budget.Account one = call("one", 0, false);
+        Budget.Account other = call("other", 0, false);
+        assertThat(one.shareAnswer(answer, 60 * MB) && other.shareAnswer(answer, 60 * MB))
+                .isTrue();
+        assertThat(call("third", 0, false).shareAnswer(new Object(), 60 * MB)).isFalse();
+
+        one.close();
+        assertThat(budget.fullness()).isEqualTo(0.75);
+        other.close();
         assertThat(budget.fullness()).isZero();
     }
 }

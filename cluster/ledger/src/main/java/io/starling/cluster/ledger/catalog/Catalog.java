@@ -1,7 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.UnsignedLongs;
 import io.starling.api.v1.BackupId;
@@ -28,7 +27,6 @@ import io.starling.model.FenceRules;
 import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
-import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import java.util.Collection;
 import java.util.Comparator;
@@ -37,7 +35,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,19 +132,8 @@ public final class Catalog {
     }
 
     /** The first so many of those whose shape holds the {@link Place}. */
-    public List<Edition> fencesAfter(int space, String name, long place, int most) {
-        var hits = new Hits();
-        var effort = new Effort();
-        String before = SpacePrefix.before(space, name);
-        editions.grid.find(Place.lon(place), Place.lat(place), hits);
-        return IntStream.range(0, hits.size())
-                .mapToObj(hit -> hits.get(hit, editions))
-                .filter(edition -> edition.space == space
-                        && edition.holdsAt(editions.count())
-                        && byUtf8(edition.name, before) > 0
-                        && edition.contains(Place.lon(place), Place.lat(place), effort))
-                .distinct() // A shape at the 180th meridian has several boxes.
-                .collect(Comparators.least(most, Comparator.comparing(edition -> edition.name, Catalog::byUtf8)));
+    public FencesAt fencesAt(int space, String name, long place, int most) {
+        return new FencesAt(editions, space, SpacePrefix.before(space, name), place, most);
     }
 
     public Collection<ForwarderCursor> forwarders() {
@@ -443,7 +429,7 @@ public final class Catalog {
     }
 
     /** UTF-8 puts the surrogates after all other characters. */
-    private static int byUtf8(String one, String other) {
+    static int byUtf8(String one, String other) {
         for (int i = 0; i < Math.min(one.length(), other.length()); i++) {
             if (one.charAt(i) != other.charAt(i)) {
                 return Integer.compare(one.codePointAt(i), other.codePointAt(i));

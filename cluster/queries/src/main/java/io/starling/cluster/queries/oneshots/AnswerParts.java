@@ -29,6 +29,9 @@ final class AnswerParts implements Answers {
     private static final int PART_BYTES = 256 << 10;
     private static final int SPARE_BYTES = 1 << 10;
 
+    /** To find a query's extent reads its members or its ids. */
+    private static final int STEPS_PER_WEIGHT = 50;
+
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Piece(byte[] change, long snapshot) {}
 
@@ -67,8 +70,10 @@ final class AnswerParts implements Answers {
 
     /** The first change is a reset. */
     static AnswerParts of(List<Piece> changes, Plan plan, Search search, long snapshot, Verdicts verdicts) {
-        Optional<StaleCause> stale =
-                verdicts.of(snapshot, () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0));
+        Optional<StaleCause> stale = verdicts.of(
+                snapshot,
+                () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0),
+                (long) STEPS_PER_WEIGHT * search.weight());
         return new AnswerParts(changes, search, snapshot, stale);
     }
 

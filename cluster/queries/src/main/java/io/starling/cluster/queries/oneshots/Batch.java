@@ -73,6 +73,12 @@ final class Batch implements Audience {
         singles.hold(bytes);
     }
 
+    /** Its plans are closed, but may stay in a queue for a while. So the results go with their charge. */
+    void drop() {
+        queries.forEach(BatchQuery::drop);
+        hold(-heldBytes);
+    }
+
     void onFirstResult() {
         withoutResult--;
         advancedNanos = env.nanos();
@@ -104,6 +110,11 @@ final class Batch implements Audience {
     @Override
     public FirstResultPace pace() {
         return singles.pace();
+    }
+
+    @Override
+    public Audience pacer() {
+        return singles;
     }
 
     @Override

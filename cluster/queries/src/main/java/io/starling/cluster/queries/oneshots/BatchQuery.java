@@ -60,6 +60,10 @@ final class BatchQuery extends Plan {
         return AnswerParts.of(new ArrayList<>(changes.subList(from, to)), this, request.search(), snapshot, verdicts);
     }
 
+    void drop() {
+        changes.clear();
+    }
+
     void add(long snapshot, byte[] change, int offset, int length) {
         if (length > 0) {
             changes.add(new AnswerParts.Piece(Arrays.copyOfRange(change, offset, offset + length), snapshot));

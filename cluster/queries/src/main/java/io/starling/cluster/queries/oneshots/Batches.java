@@ -162,7 +162,7 @@ public final class Batches {
 
     private void finish(Batch batch) {
         batch.queries.forEach(plans::close);
-        batch.hold(-batch.heldBytes);
+        batch.drop();
         queries.addAndGet(-batch.queries.size());
         pending.remove(batch);
     }

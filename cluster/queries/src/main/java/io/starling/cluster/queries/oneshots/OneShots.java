@@ -140,9 +140,11 @@ public final class OneShots implements Audience {
         var verdicts = new Verdicts(timeline, search.space, shot.reply.isShownIds(), now);
         if (shot.snapshot > verdicts.through()) {
             awaitingLists.add(shot);
-        } else if (finish(shot)) {
+        } else if (pending.contains(shot)) {
+            Answers answers = AnswerParts.of(new ArrayList<>(shot.changes), shot, search, shot.snapshot, verdicts);
+            finish(shot);
             seconds.accept((now - shot.arrivedNanos) / 1e9);
-            shot.reply.done(AnswerParts.of(shot.changes, shot, search, shot.snapshot, verdicts));
+            shot.reply.done(answers);
         }
     }
 
@@ -234,6 +236,7 @@ public final class OneShots implements Audience {
     /** Returns false if it had been finished before. */
     private boolean finish(OneShot shot) {
         plans.close(shot);
+        shot.changes.clear(); // It may stay in a queue for a while.
         hold(shot, -shot.heldBytes);
         boolean wasPending = pending.remove(shot);
         pendingOfNode.addAndGet(wasPending ? -1 : 0);

@@ -32,7 +32,8 @@ final class Verdicts {
         return timeline.lacksWritesBefore(space, timeline.newest(), leave.dueNanos()) ? leave.through() : Leave.ENDLESS;
     }
 
-    Optional<StaleCause> of(long snapshot, Supplier<Extent> extent) {
+    /** Takes the steps of a {@link Touch} that making the extent is worth. An answer that is too dear to judge is stale. */
+    Optional<StaleCause> of(long snapshot, Supplier<Extent> extent, long extentSteps) {
         if (timeline.isStale(space, snapshot, leave, nowNanos)) {
             return Optional.of(timeline.whyStale(space, snapshot, nowNanos));
         }
@@ -40,8 +41,14 @@ final class Verdicts {
         if (spots == null || !timeline.lacksWritesBefore(space, snapshot, leave.dueNanos())) {
             return Optional.empty();
         }
-        var touch = new Touch();
-        spots.search(extent.get(), 0, snapshot, nowNanos, touch);
+        Touch touch = spots.touchForOneShot(nowNanos);
+        if (!touch.isSpent()) {
+            touch.spend(extentSteps);
+            spots.search(extent.get(), 0, snapshot, nowNanos, touch);
+        }
+        if (touch.isSpent()) {
+            return Optional.of(timeline.whyStale(space, snapshot, nowNanos));
+        }
         Spot spot = touch.oldest;
         return spot != null && spot.triedNanos - leave.dueNanos() < 0
                 ? Optional.of(Causes.write(spot, showsIds))

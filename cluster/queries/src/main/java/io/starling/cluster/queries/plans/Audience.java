@@ -30,6 +30,11 @@ public interface Audience {
 
     FirstResultPace pace();
 
+    /** The owner of that pace. It waits for first results in this one's place, and may outlast it. */
+    default Audience pacer() {
+        return this;
+    }
+
     /** What its plans are charged to. */
     QueryRoom room();
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.plans;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.starling.api.v1.Area;
 import io.starling.api.v1.Filter;
@@ -15,8 +16,9 @@ import io.starling.model.geo.Polygons;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a plan's query again, for the list of watches. No query is kept for that. */
+/** Makes a plan's query again, for the list of watches. Only of a long one is a short form kept for that. */
 public final class Definitions {
     /** The longest list then fits any client's default message size. */
     private static final int MOST_BYTES = 5 << 10;
@@ -28,8 +30,10 @@ public final class Definitions {
     /** Takes a way to undo what the stream has changed in the query. */
     public static void describe(Plan plan, Consumer<Query.Builder> asAsked, ListedWatch.Builder to) {
         Search search = plan.search;
-        Query.Builder query =
-                (search.isNearest() ? plan.definition() : Encodings.parse(Query.parser(), search.encoded)).toBuilder();
+        Query.Builder query = Encodings.parse(Query.parser(), search.listed).toBuilder();
+        if (search.isNearest()) {
+            query.getNearestBuilder().setLon(Degrees.fromE7(plan.lonE7)).setLat(Degrees.fromE7(plan.latE7));
+        }
         query.getFilterBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance()); // They name the space.
         if (query.getFilter().getSerializedSize() == 0) {
             query.clearFilter();
@@ -38,22 +42,37 @@ public final class Definitions {
         if (search.largeArea != null) {
             query.setWithin(around(search.largeArea));
         }
-        boolean tooLong = query.build().getSerializedSize() > MOST_BYTES;
+        boolean tooLong = isLong(search.encoded) || query.build().getSerializedSize() > MOST_BYTES;
         if (tooLong) {
-            abridge(query, search);
+            abridge(query, search.confines, search.footprint instanceof Footprint.Area area ? area.polygons() : null);
         }
         to.setDefinition(query).setAbridged(tooLong || search.largeArea != null);
     }
 
-    private static void abridge(Query.Builder query, Search search) {
+    /** Whether it is sure to be abridged, and is too long to be read again on an actor's thread. */
+    static boolean isLong(ByteString encoded) {
+        return encoded.size() > 2 * MOST_BYTES;
+    }
+
+    /** For its caller's thread. The last excluded id stays too, since it may stand for the centre. */
+    static ByteString shorten(Query whole, @Nullable Polygons confines, @Nullable Polygons area) {
+        Query.Builder query = whole.toBuilder();
+        abridge(query, confines, area);
+        if (whole.getExcludeCount() > ABRIDGED_ENTRIES) {
+            query.addExclude(whole.getExclude(whole.getExcludeCount() - 1));
+        }
+        return query.build().toByteString();
+    }
+
+    private static void abridge(Query.Builder query, @Nullable Polygons confines, @Nullable Polygons area) {
         Query whole = query.build();
         query.clearExclude().addAllExclude(first(whole.getExcludeList()));
         if (whole.hasIds()) {
             query.getIdsBuilder().clear().addAllValues(first(whole.getIds().getValuesList()));
-        } else if (search.confines != null) {
-            query.getNearestBuilder().setWithin(around(search.confines));
-        } else if (search.footprint instanceof Footprint.Area area) {
-            query.setWithin(around(area.polygons()));
+        } else if (confines != null) {
+            query.getNearestBuilder().setWithin(around(confines));
+        } else if (area != null) {
+            query.setWithin(around(area));
         }
         if (whole.hasFilter()) {
             Filter filter = whole.getFilter();

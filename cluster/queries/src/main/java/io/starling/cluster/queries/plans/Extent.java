@@ -6,12 +6,13 @@ import io.starling.api.v1.Query;
 import io.starling.cluster.timeline.Spot;
 import io.starling.cluster.timeline.Spots;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Effort;
 import io.starling.model.geo.Footprint;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * since writes change tags, marks and fields too.
  */
 public record Extent(
-        Box bounds, Predicate<Spot> test, @Nullable Set<String> ids) implements Spots.Shape {
-    private static final Extent EVERYWHERE = new Extent(Box.GLOBE, spot -> true, null);
+        Box bounds,
+        BiPredicate<Spot, Effort> test,
+        @Nullable Set<String> ids) implements Spots.Shape {
+    private static final Extent EVERYWHERE = new Extent(Box.GLOBE, (spot, effort) -> true, null);
 
     /** Distances are right to a millimetre, and are kept as floats. */
     private static final double SLACK_METERS = 0.05;
@@ -47,7 +50,7 @@ public record Extent(
     }
 
     public static Extent ofIds(Set<String> ids) {
-        return new Extent(Box.GLOBE, spot -> ids.contains(spot.id), ids);
+        return new Extent(Box.GLOBE, (spot, effort) -> ids.contains(spot.id), ids);
     }
 
     /** How far a nearest query's result reaches, given its members and the distance of the last. */
@@ -98,8 +101,8 @@ public record Extent(
     }
 
     @Override
-    public boolean holds(Spot spot) {
-        return test.test(spot);
+    public boolean holds(Spot spot, Effort effort) {
+        return test.test(spot, effort);
     }
 
     private Extent within(Extent area) {
@@ -109,7 +112,7 @@ public record Extent(
     private static Extent area(Polygons polygons, Search search) {
         return new Extent(
                 around(polygons.boxes(), search.travelMeters()),
-                spot -> polygons.touches(boxOf(spot.lonE7, spot.latE7), search.aheadSeconds),
+                (spot, effort) -> polygons.touches(boxOf(spot.lonE7, spot.latE7), search.aheadSeconds, effort),
                 null);
     }
 
@@ -120,7 +123,7 @@ public record Extent(
         }
         return new Extent(
                 around(List.of(boxOf(lonE7, latE7)), meters),
-                spot -> Sphere.meters(lonE7, latE7, spot.lonE7, spot.latE7) <= meters,
+                (spot, effort) -> Sphere.meters(lonE7, latE7, spot.lonE7, spot.latE7) <= meters,
                 null);
     }
 

@@ -34,8 +34,8 @@ final class FirstResults {
     /** Its parts are unsent. */
     void start(Plan plan) {
         plan.audience.pace().start(plan);
-        if (!waiting.contains(plan.audience)) {
-            waiting.addAndMoveToFirst(plan.audience);
+        if (!waiting.contains(plan.audience.pacer())) {
+            waiting.addAndMoveToFirst(plan.audience.pacer());
         }
     }
 
@@ -43,7 +43,7 @@ final class FirstResults {
         Plan plan = table.plan(part);
         table.enter(part, PartTable.State.AWAITING_PULL);
         plan.audience.pace().keepOn(plan);
-        waiting.add(plan.audience);
+        waiting.add(plan.audience.pacer());
     }
 
     /** Takes each entry of an area's part that is not yet whole. A part that resumes is not charged to all. */

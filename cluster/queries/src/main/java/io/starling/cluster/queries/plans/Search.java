@@ -42,6 +42,9 @@ public final class Search {
     /** The query as hosts get it, which is without {@link #largeArea}. */
     final ByteString encoded;
 
+    /** The same, or if that is long, what {@link Definitions} needs of it. */
+    final ByteString listed;
+
     /** A nearest query's filter, encoded. */
     final ByteString filter;
 
@@ -104,7 +107,10 @@ public final class Search {
         limitMeters = canMatch(query.getFilter()) ? maxMeters : 0;
         Polygons polygons = footprint instanceof Footprint.Area area ? area.polygons() : null;
         largeArea = query.getWithin().getSerializedSize() > MOST_WHOLE_AREA_BYTES ? polygons : null;
-        encoded = (largeArea == null ? query : query.toBuilder().clearWithin().build()).toByteString();
+        Query forHosts =
+                largeArea == null ? query : query.toBuilder().clearWithin().build();
+        encoded = forHosts.toByteString();
+        listed = Definitions.isLong(encoded) ? Definitions.shorten(forHosts, confines, polygons) : encoded;
         // Looking ahead needs twice the candidates.
         partBytes = PART_BYTES
                 + PART_BYTES_PER_ENCODED_BYTE * encoded.size()
@@ -112,6 +118,7 @@ public final class Search {
                 + CANDIDATE_BYTES * k * (aheadSeconds > 0 ? 2 : 1);
         heapBytes = SEARCH_BYTES
                 + encoded.size()
+                + (Definitions.isLong(encoded) ? listed.size() : 0)
                 + filter.size()
                 + 2L * confinesBytes.size()
                 + (long) FOLLOWED_BYTES * query.getIds().getValuesCount()

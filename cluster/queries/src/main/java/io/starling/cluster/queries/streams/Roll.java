@@ -1,16 +1,21 @@
 package io.starling.cluster.queries.streams;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.starling.api.v1.ListedWatch;
 import io.starling.api.v1.StaleCause;
 import io.starling.api.v1.WatchList;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Sidework;
 import io.starling.cluster.queries.plans.Definitions;
 import io.starling.cluster.queries.plans.Plans;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,12 +26,13 @@ public final class Roll {
     /** The stream's token, and the query's number and serial. */
     private static final Pattern ID = Pattern.compile("[0-9a-f]{12}-(\\d{1,9})-\\d+");
 
-    private record Candidate(StandingQuery query, double cores) {}
-
     private final Env env;
     private final Iterable<WatchStream> streams;
     private final Plans plans;
     private final Watches watches;
+
+    /** By space, the calls that have not begun. */
+    private final Map<Integer, RollCall> waiting = new HashMap<>();
 
     Roll(Env env, Iterable<WatchStream> streams, Plans plans, Watches watches) {
         this.env = env;
@@ -35,28 +41,24 @@ public final class Roll {
         this.watches = watches;
     }
 
-    public WatchList list(int space, int limit) {
-        var dearest = new PriorityQueue<>(Comparator.comparingDouble(Candidate::cores));
-        long total = 0;
-        for (WatchStream stream : streams) {
-            for (int number = 0; stream.outlet.space == space && number < stream.numbers(); number++) {
-                StandingQuery query = stream.running(number);
-                if (query == null) {
-                    continue;
-                }
-                total++;
-                double cores = plans.costs.of(query);
-                if (dearest.size() == limit && cores > dearest.element().cores) {
-                    dearest.remove();
-                }
-                if (dearest.size() < limit) {
-                    dearest.add(new Candidate(query, cores));
-                }
-            }
-        }
-        WatchList.Builder list = WatchList.newBuilder().setTotal(total);
-        dearest.forEach(each -> list.addWatches(describe(each.query).setCores(each.cores)));
-        return list.build();
+    /** However many ask, a space has one list under way, and one waiting. */
+    public void list(int space, int limit, Sidework sidework, Consumer<WatchList> caller) {
+        waiting.computeIfAbsent(space, unused -> {
+                    var call = new RollCall(this, space);
+                    sidework.add(space, call);
+                    return call;
+                })
+                .add(limit, caller);
+    }
+
+    /** The space's waiting call takes no more callers. Returns the streams that it should look at. */
+    List<WatchStream> begin(int space) {
+        waiting.remove(space);
+        return Lists.newArrayList(Iterables.filter(streams, stream -> stream.outlet.space == space));
+    }
+
+    double coresOf(StandingQuery query) {
+        return plans.costs.of(query);
     }
 
     /** Returns whether it had that query. */
@@ -75,7 +77,7 @@ public final class Roll {
         return false;
     }
 
-    private ListedWatch.Builder describe(StandingQuery query) {
+    ListedWatch.Builder describe(StandingQuery query) {
         WatchStream stream = query.stream;
         ListedWatch.Builder listed = ListedWatch.newBuilder()
                 .setId(idOf(query))

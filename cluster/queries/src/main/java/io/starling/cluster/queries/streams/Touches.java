@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Which of a stream's queries the spots of late writes touch. It exists only while there are some. A query is searched for when it
  * is new or reaches farther, and all are held against each new batch of spots.
  *
- * <p>Wide queries among very many spots would fill the thread just when the cluster is in trouble. So its searches have a budget,
- * and once that is {@linkplain #isSpent spent} it knows nothing any more.
+ * <p>Once the budget of its searches is {@linkplain #isSpent spent}, it knows nothing any more.
  */
 final class Touches {
     /** So that to search again for those whose spots have ended takes a small part of the thread. */
@@ -28,14 +27,6 @@ final class Touches {
     private static final long MOST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private static final long PAUSE_NANOS_PER_QUERY = 50;
-
-    /** What its searches may take at once, while the node's sockets may be waiting. A step takes about 20 ns. */
-    private static final long STEPS = 1_000_000;
-
-    private static final long STEPS_PER_QUERY = 200;
-
-    /** It earns that much anew in this time. */
-    private static final double EARNING_NANOS = 4e8;
 
     private static final class Entry {
         Extent extent;
@@ -70,16 +61,13 @@ final class Touches {
     /** Those of them with a spot that is due and one that has not ended, so that they need no look until a spot ends. */
     private final BitSet firm = new BitSet();
 
-    private final Touch touch = new Touch();
+    private final Touch touch;
     private long batch;
     private long endings;
     private long restsUntilNanos;
     private long pausesUntilNanos;
     private long lapNanos;
     private long reviewedNanos;
-
-    /** The count of steps at which it is spent. */
-    private long mostSteps;
 
     Touches(Spots spots, Reaches reaches, long from, long nowNanos) {
         this.spots = spots;
@@ -91,16 +79,16 @@ final class Touches {
         pausesUntilNanos = nowNanos;
         lapNanos = nowNanos;
         reviewedNanos = nowNanos;
-        mostSteps = stepsAtOnce(reaches.answered.length());
+        touch = new Touch(stepsAtOnce(reaches.answered.length()));
         reaches.answered.stream().forEach(this::onReach);
     }
 
     boolean isSpent() {
-        return touch.steps > mostSteps;
+        return touch.isSpent();
     }
 
     private static long stepsAtOnce(int queries) {
-        return STEPS + STEPS_PER_QUERY * queries;
+        return Touch.STEPS + Touch.STEPS_PER_QUERY * queries;
     }
 
     /** The query has a result, and may reach farther than before. */
@@ -151,9 +139,7 @@ final class Touches {
         if (isSpent()) {
             return;
         }
-        long full = stepsAtOnce(entries.size());
-        mostSteps =
-                Math.min(touch.steps + full, mostSteps + (long) (full * ((nowNanos - reviewedNanos) / EARNING_NANOS)));
+        touch.earn(stepsAtOnce(entries.size()), nowNanos - reviewedNanos, 0);
         reviewedNanos = nowNanos;
         if (nowNanos - lapNanos >= Freshness.PROMISED_NANOS) {
             lapNanos = nowNanos;
