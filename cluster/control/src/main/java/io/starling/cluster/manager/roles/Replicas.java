@@ -154,7 +154,7 @@ public final class Replicas {
         List<NodeRecord> wanted = wanted(number, shard, withRoom(shard, able, room));
         List<String> missing = without(Spread.names(wanted), replicas);
         List<String> surplus = without(replicas, Spread.names(wanted));
-        List<String> leaving = leaving(replicas, surplus);
+        List<String> leaving = leaving(number, replicas, surplus);
         unsettled.addAll(missing);
         if (replicas.isEmpty()) {
             return shardOn(missing);
@@ -174,13 +174,21 @@ public final class Replicas {
 
     /**
      * A drained node's copy goes even if only two nodes are left. Any other stays until it is replaced. Lost disks go first,
-     * since the other copies wait for their events until then.
+     * since the other copies wait for their events until then. Next go those that take no part in comparisons: while one is listed,
+     * clones of one source are never confirmed, and no copy that works may go before that.
      */
-    private List<String> leaving(List<String> replicas, List<String> surplus) {
+    private List<String> leaving(int number, List<String> replicas, List<String> surplus) {
         List<String> lost =
                 surplus.stream().filter(configuration.places()::hasLostDisk).toList();
         if (!lost.isEmpty()) {
             return lost;
+        }
+        List<String> mute = surplus.stream()
+                .filter(node -> !soundness.canCompare(node, number))
+                .limit(Math.max(0, replicas.size() - COPIES))
+                .toList();
+        if (!mute.isEmpty()) {
+            return mute;
         }
         List<String> drained =
                 surplus.stream().filter(configuration.places()::isDrained).toList();

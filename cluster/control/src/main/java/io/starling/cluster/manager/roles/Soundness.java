@@ -66,9 +66,14 @@ public final class Soundness {
 
     /** Clones must be confirmed first, unless those that leave have nothing to compare them with. */
     boolean canReplace(List<NodeRecord> wanted, List<String> leaving, int shard) {
-        boolean comparable = configuration.membersAmong(leaving).stream()
-                .anyMatch(node -> reports(node, shard, copy -> !copy.getStuck()));
+        boolean comparable = leaving.stream().anyMatch(node -> canCompare(node, shard));
         return wanted.stream().allMatch(node -> comparable ? isSound(node, shard) : hasAllOf(leaving, node, shard));
+    }
+
+    /** Whether the node's copy takes steps, and so has digests. */
+    boolean canCompare(String node, int shard) {
+        NodeRecord member = configuration.member(node);
+        return member != null && reports(member, shard, copy -> !copy.getStuck());
     }
 
     /** Whether the member has whatever those nodes may have. */
