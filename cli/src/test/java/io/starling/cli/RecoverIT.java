@@ -69,7 +69,6 @@ class RecoverIT extends EndToEnd {
                     .containsExactlyInAnyOrderElementsOf(kept)
                     .hasSizeGreaterThan(size == 3 ? CARS - 1 : CARS / 2);
             start(0, lost, " --cluster-id " + former);
-            report(client, 2);
             for (int node = 0; node < lost; node++) {
                 assertThat(nodes.get(node).waitFor()).isEqualTo(70);
                 Files.move(folder.resolve("n" + node), folder.resolve("kept" + node));
@@ -81,6 +80,7 @@ class RecoverIT extends EndToEnd {
             nodes.get(size - 1).destroyForcibly().waitFor();
             start(size - 1, size, " --cluster-id " + former);
             start(0, lost, " --cluster-id " + id);
+            report(client, 2);
             awaitWhole(client, size);
         }
         try (var client = connect(0, id)) {
@@ -111,6 +111,10 @@ class RecoverIT extends EndToEnd {
         start(2, 3, "");
         String plan = find("--confirm (\\w+)", starling.run("recover" + server));
         String id = find("new id is (\\w+)", starling.run("recover --confirm " + plan + server));
+
+        assertThat(starling.run("status" + server, 3)).contains("takes no write until a second");
+        Files.move(folder.resolve("n0"), folder.resolve("kept0"));
+        start(0, 1, " --cluster-id " + id);
 
         starling.run("restore fleet.backup" + server);
 

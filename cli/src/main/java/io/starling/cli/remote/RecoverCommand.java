@@ -61,7 +61,8 @@ public final class RecoverCommand implements Callable<Integer> {
         System.out.println("The cluster's new id is " + reply.getClusterId());
         awaitRepair(reply.getClusterId(), wait);
         System.out.println(
-                "It serves. Restart its clients with that id, put it into the nodes' flags, and add nodes with empty folders.");
+                "It serves. Restart its clients with that id, put it into the nodes' flags, and add nodes with empty folders."
+                        + " A sole survivor of several ledger nodes takes no write until a second has copied its data.");
         return 0;
     }
 

@@ -3,6 +3,7 @@ package io.starling.cluster.cuts;
 import io.starling.cluster.env.Silences;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.Unready.Cause;
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.OwnMajority;
 import io.starling.cluster.wire.View;
@@ -127,6 +128,14 @@ public final class Lease {
     /** Why new callers should go elsewhere, or empty if the node is ready. */
     public Optional<Unready> unready(long nowNanos) {
         return state.unready(nowNanos);
+    }
+
+    /** Why it must refuse a write, which it may have to while it answers queries. */
+    public Optional<String> refusalOfWrites(long nowNanos) {
+        View view = state.view;
+        return view != null && view.getAwaitsSecondDisk()
+                ? Optional.of(Configuration.LACKS_SECOND_DISK)
+                : refusal(nowNanos);
     }
 
     /** Why the gateway must refuse now, or empty if it may serve. */

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
     public static final String STARTING = "The cluster is starting.";
 
+    public static final String LACKS_SECOND_DISK =
+            "The cluster was recovered from one ledger node, so it takes no write until a second has"
+                    + " copied its data. Add nodes with empty folders.";
+
     /** How an outage begins that only a returning node or a recovery can end. */
     public static final String LACKS_SHARDS = "No member has the committed data of ";
 
@@ -64,6 +68,7 @@ public final class Configuration {
     private int ledgerNodes;
     private boolean solo;
     private boolean mayGrow;
+    private boolean survivor;
     private String outage = STARTING;
     private long discardedAt;
 
@@ -105,6 +110,7 @@ public final class Configuration {
                 .setLevel(level)
                 .setSolo(solo)
                 .setMayGrow(mayGrow)
+                .setSurvivor(survivor)
                 .setOutage(outage)
                 .setDiscardedAt(discardedAt)
                 .setLastRegion(lastRegion)
@@ -129,6 +135,7 @@ public final class Configuration {
         cluster = change.hasCluster() ? change.getCluster() : cluster;
         solo = change.hasSolo() ? change.getSolo() : solo;
         mayGrow |= change.getMayGrow();
+        survivor |= change.getSurvivor();
         outage = change.hasOutage() ? change.getOutage() : outage;
         discardedAt = Math.max(discardedAt, change.getDiscardedAt());
         lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
@@ -303,6 +310,19 @@ public final class Configuration {
 
     public boolean solo() {
         return solo;
+    }
+
+    /** Whether a recovery has left one disk of several, and some shard is on no other yet. */
+    public boolean awaitsSecondDisk() {
+        return solo && survivor;
+    }
+
+    /** Whether the operator founded the cluster on one ledger node, and no second has joined it. */
+    public boolean hasOneDisk() {
+        return solo
+                && !survivor
+                && keepers().size() <= 1
+                && members().stream().filter(NodeRecord::getMayKeepCopies).count() <= 1;
     }
 
     public boolean mayGrow() {

@@ -75,8 +75,11 @@ final class Problems {
         long thin = status.getShardsList().stream()
                 .filter(shard -> shard.getCopies() < Replicas.COPIES)
                 .count();
-        boolean alone = configuration.solo() && configuration.recentMembers().size() == 1;
-        if (configuration.solo() && !alone) {
+        boolean alone =
+                configuration.hasOneDisk() && configuration.recentMembers().size() == 1;
+        if (configuration.awaitsSecondDisk()) {
+            found.add(Configuration.LACKS_SECOND_DISK);
+        } else if (configuration.solo() && !alone) {
             found.add("The cluster began as one node, and some writes are still on that node's disk alone."
                     + " Once a second ledger node has joined, new writes wait until it has a copy of every shard.");
         }

@@ -37,6 +37,7 @@ final class Views {
             List<Relay> relays,
             Format1End format1,
             String outage,
+            boolean awaitsSecondDisk,
             long discardedAt,
             @Nullable List<String> standsByFor,
             boolean draining) {}
@@ -108,6 +109,7 @@ final class Views {
                     Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
                     configuration.format1(),
                     configuration.outage(),
+                    configuration.awaitsSecondDisk(),
                     configuration.discardedAt(),
                     member.getDuty() == NodeRecord.Duty.STANDBY ? apis : null,
                     member.getDrain() != NodeRecord.Drain.NONE);
@@ -165,6 +167,7 @@ final class Views {
                 .addAllAwaitedRegions(content.awaited)
                 .addAllGateways(content.gateways)
                 .setOutage(content.outage)
+                .setAwaitsSecondDisk(content.awaitsSecondDisk)
                 .setDiscardedAt(content.discardedAt)
                 .setDraining(content.draining);
         if (versioned.map != null && held >= versioned.mapVersion && versioned.map.remembers(held)) {

@@ -138,6 +138,7 @@ final class Successions {
                 .setCluster(cluster)
                 .setLevel(env.level().onward())
                 .setSolo(able.size() == 1)
+                .setSurvivor(able.size() == 1 && !survey.state.configuration().hasOneDisk())
                 .addAllJoined(members().toList());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             List<String> keepers = survey.holdersNewestFirst(shard);

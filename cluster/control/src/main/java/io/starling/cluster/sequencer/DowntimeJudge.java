@@ -52,6 +52,7 @@ final class DowntimeJudge {
         if (snapshot - plannedAt > breakMicros
                 || snapshot - storedUntil(commit) > patienceMicros
                 || !state.configuration().outage().isEmpty()
+                || state.configuration().awaitsSecondDisk()
                 || (!reachable && (hasHeard || snapshot - previous > breakMicros || unable > 0))) {
             unable = snapshot;
         } else if (state.hasJustWritten()) {

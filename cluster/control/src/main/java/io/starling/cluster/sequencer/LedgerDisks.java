@@ -145,7 +145,7 @@ final class LedgerDisks {
         pairs = Quorums.of(configuration).stream()
                 .map(pair -> new Pair(diskOf(pair.one()), diskOf(pair.other()), pair.shards()))
                 .toList();
-        oneDisk = Quorums.hasOneDisk(configuration);
+        oneDisk = configuration.hasOneDisk();
         writePairs =
                 pairs.stream().filter(pair -> oneDisk || pair.one != pair.other).toList();
         disks = List.copyOf(byNode.values());

@@ -13,23 +13,13 @@ import java.util.Map;
  * Which of a shard's copies make something durable: two that are far enough {@linkplain Places#apart apart}.
  *
  * <p>A cluster that began as one node has a first copy of each shard, which pairs with itself until a second is whole.
- * That keeps the cuts going, but commits writes only while the node {@linkplain #hasOneDisk is alone}.
+ * That keeps the cuts going, but commits writes only while the node {@linkplain Configuration#hasOneDisk is alone}.
  */
 final class Quorums {
     private Quorums() {}
 
     /** Two ledger nodes, and the shards for which they are enough. */
     record Pair(String one, String other, long shards) {}
-
-    /** Whether the cluster began as one ledger node, and no second has joined it. */
-    static boolean hasOneDisk(Configuration configuration) {
-        return configuration.solo()
-                && configuration.keepers().size() <= 1
-                && configuration.members().stream()
-                                .filter(NodeRecord::getMayKeepCopies)
-                                .count()
-                        <= 1;
-    }
 
     static List<Pair> of(Configuration configuration) {
         Map<List<String>, Long> shardsByNodes = new LinkedHashMap<>();

@@ -56,6 +56,7 @@ class AfterADisasterTest {
         cluster.world.network().tap((from, to, message) -> message);
         cluster.recover("c");
         checkState(nodes.ports("c").spaces().find("lost").isEmpty());
+        cluster.addSecondDisk("c");
 
         makeSpace(nodes, "c", "next");
 

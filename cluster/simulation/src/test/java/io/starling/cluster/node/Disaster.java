@@ -29,6 +29,7 @@ import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.state.Configuration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -82,6 +84,23 @@ final class Disaster {
 
     void start(String node) {
         nodes.start(node, names.subList(0, Math.min(3, names.size())), 1, levelOf.apply(node));
+    }
+
+    /** Adds a node to a sole survivor, which takes no write before. Any other cluster stays as it is. */
+    void addSecondDisk(String survivor) {
+        BooleanSupplier lacks = () -> nodes.status(survivor)
+                .map(status -> status.getProblemsList().contains(Configuration.LACKS_SECOND_DISK))
+                .orElse(true);
+        if (lacks.getAsBoolean()) {
+            nodes.start("spare", List.of(survivor), 1, levelOf.apply("spare"));
+            for (int second = 0; lacks.getAsBoolean(); second++) {
+                assertThat(second)
+                        .as("seconds until the second node has its copies")
+                        .isLessThan(60);
+                world.runFor(millis(1_000));
+            }
+            world.runFor(millis(1_000));
+        }
     }
 
     ClusterStatus awaitWhole(String through, int size) {

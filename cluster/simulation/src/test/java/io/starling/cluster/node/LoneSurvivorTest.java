@@ -3,7 +3,9 @@ package io.starling.cluster.node;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RecoverReply;
+import io.starling.cluster.state.Configuration;
 import org.junit.jupiter.api.Test;
 
 /** A recovery that leaves one node must come to an end. */
@@ -22,6 +24,25 @@ class LoneSurvivorTest {
         cluster.recover("a");
 
         assertThat(cluster.seqs("a")).hasSize(Disaster.CARS);
+    }
+
+    @Test
+    void itAnswersButTakesNoWriteUntilASecondNodeHasItsCopy() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        cluster.world.runFor(millis(1_000));
+        cluster.leaveOnly("a");
+        cluster.recover("a");
+
+        assertThat(cluster.seqs("a")).hasSize(Disaster.CARS);
+        assertThat(cluster.nodes.place("a", 1)).isEqualTo(Outcome.REFUSED);
+        assertThat(cluster.nodes.status("a").orElseThrow().getProblemsList()).contains(Configuration.LACKS_SECOND_DISK);
+
+        cluster.world.node("b").wipe();
+        cluster.start("b");
+        cluster.world.runFor(millis(15_000));
+
+        assertThat(cluster.nodes.place("a", 2)).isEqualTo(Outcome.APPLIED);
     }
 
     @Test

@@ -15,9 +15,10 @@ class OldMajorityTest {
     @BeforeEach
     void recoverBehindAPartition() {
         cluster.move("a", 10);
-        cluster.world.network().isolate(List.of("a"));
+        cluster.world.network().isolate(List.of("a", "spare"));
         cluster.world.runFor(millis(5_000));
         cluster.recover("a");
+        cluster.addSecondDisk("a");
     }
 
     @Test

@@ -48,18 +48,20 @@ class RecoverTest {
 
         assertThat(done.getGoneList()).containsExactly("a", "b");
         assertThat(done.getShardsList()).extracting(ShardFate::getLoss).containsOnly(ShardFate.Loss.LATER_WRITES);
-        assertThat(cluster.nodes.write("c", claim("ride-2")))
-                .as("the outage ages no claim")
-                .isEqualTo(Outcome.CONFLICT);
-        cluster.move("c", 11);
         cluster.world.node("c").powerLoss();
         cluster.start("c");
         cluster.awaitWhole("c", 1);
+        cluster.world.runFor(millis(60_000));
         for (String node : List.of("a", "b")) {
             cluster.world.node(node).wipe();
             cluster.start(node);
         }
         assertThat(cluster.awaitWhole("a", 3).getNodesList()).allMatch(NodeStatus::getVoter);
+        assertThat(cluster.nodes.write("c", claim("ride-2")))
+                .as("neither the outage nor the wait for a second disk ages a claim")
+                .isEqualTo(Outcome.CONFLICT);
+        cluster.move("c", 11);
+        cluster.world.runFor(millis(1_000));
         cluster.world.node("c").wipe();
         cluster.world.runFor(millis(12_000));
         ClusterStatus ofTwo = cluster.nodes.status("a").orElseThrow();
@@ -119,6 +121,7 @@ class RecoverTest {
         });
         assertThat(done.getShardsList().stream().mapToLong(ShardFate::getIds).sum())
                 .isEqualTo(seqs.size());
+        cluster.addSecondDisk(gateway);
         cluster.move(gateway, 10);
         cluster.move(gateway, 11);
         Map<String, Integer> events = cluster.eventsLeftBy(done, gateway);
@@ -237,6 +240,8 @@ class RecoverTest {
         Map<String, Long> seqs = cluster.seqs("e");
         assertThat(seqs.values()).containsOnly(1L);
         assertThat(cluster.eventsLeftBy(done, "e")).containsEntry("ENTER kept", seqs.size());
+        cluster.world.network().tap((from, to, message) -> message);
+        cluster.addSecondDisk("e");
         cluster.move("e", 11);
         assertThat(cluster.eventsLeftBy(done, "e")).containsEntry("LEAVE kept", seqs.size());
     }
@@ -261,7 +266,9 @@ class RecoverTest {
                         millis(5_000)))
                 .isFalse();
         assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrderElementsOf(old);
+        cluster.addSecondDisk("e");
         cluster.move("e", 11);
+        cluster.world.node("spare").crash();
         cluster.world.node("e").crash();
         assertThatThrownBy(() -> cluster.start("a")).hasMessageContaining("was recovered without it");
     }
@@ -385,6 +392,7 @@ class RecoverTest {
         cluster.leaveOnly("c");
         cluster.start("c");
         cluster.recover("c");
+        cluster.addSecondDisk("c");
         assertThat(cluster.nodes.write("c", claim("ride-2"))).isEqualTo(Outcome.CONFLICT);
 
         cluster.nodes.write("c", restore);
@@ -427,6 +435,7 @@ class RecoverTest {
         List<String> cursors = new ArrayList<>();
         assertThat(cluster.events("c", cluster.cursorPastLoss("c", ""), cursors::add))
                 .isEqualTo(Map.of("ENTER depot", CARS));
+        cluster.addSecondDisk("c");
         cluster.move("c", 11);
         assertThat(cluster.events("c", cursors.get(cursors.size() - 1), cursor -> {}))
                 .isEqualTo(Map.of("LEAVE depot", CARS));

@@ -76,6 +76,7 @@ class RecoveredSpacesTest {
     void aSpaceThatIsMadeAfterwardsHasLostNoEvents() {
         cluster.putFence("a", "depot", 10);
         recoverOnOneNode(false);
+        cluster.addSecondDisk("c");
         Space space = Space.newBuilder().setName("new").build();
         nodes.<Space>ask(reply -> nodes.ports("c").spaces().put(space, reply, Assertions::fail));
         cluster.world.runFor(millis(1_000));

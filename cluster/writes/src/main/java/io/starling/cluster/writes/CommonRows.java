@@ -54,7 +54,7 @@ public final class CommonRows {
                 .toList();
         long bytes = arrived.stream().mapToLong(Waiting::weight).sum();
         env.execute(() -> {
-            Optional<String> refusal = lease.refusal(env.nanos());
+            Optional<String> refusal = lease.refusalOfWrites(env.nanos());
             if (refusal.isPresent() || waitingBytes + bytes > MOST_WAITING_BYTES) {
                 fail(arrived, Outcome.REFUSED, refusal.orElse("Too many changes of fences wait. Send these again."));
                 return;

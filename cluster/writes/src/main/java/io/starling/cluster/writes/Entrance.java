@@ -138,7 +138,7 @@ final class Entrance implements Piece.Listener {
             return;
         }
         offered.add(count);
-        Optional<String> outage = lease.refusal(now);
+        Optional<String> outage = lease.refusalOfWrites(now);
         Optional<String> refusal = outage.or(arrival::refusal);
         Optional<String> behindFailure = request.turn().refusal();
         boolean givenUp = request.stamp().isGivenUp(ageNanos);
