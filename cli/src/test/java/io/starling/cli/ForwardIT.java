@@ -98,6 +98,28 @@ class ForwardIT extends EndToEnd {
     }
 
     @Test
+    void soDoTwoAddressesWithOneHashCode() throws Exception {
+        arrive("first");
+
+        for (String path : List.of("/an", "/c0")) {
+            assertThat(starling.run(forward + path + " --until-caught-up")).contains("Delivered 1 events");
+        }
+    }
+
+    @Test
+    void aPlaceThatAnEarlierReleaseHasSavedGoesToOneForwarder() throws Exception {
+        String url = forward.substring(forward.indexOf("http://")) + "/an";
+        String former = "taxis-webhook-%08x".formatted(("taxis " + url).hashCode());
+        arrive("first");
+        starling.run(forward + "/an --until-caught-up --name " + former);
+        arrive("second");
+
+        assertThat(starling.run(forward + "/an --until-caught-up")).contains("Delivered 1 events");
+        assertThat(starling.run(forward + "/c0 --until-caught-up")).contains("Delivered 2 events");
+        assertThat(starling.run(forward + "/an --until-caught-up")).contains("Delivered 0 events");
+    }
+
+    @Test
     void itStopsWhenAnotherClusterHasTakenThePlaceOfItsOwn() throws Exception {
         arrive("first");
         Process running = starling.start(forward.replace("--timeout 60", "--timeout 10"));

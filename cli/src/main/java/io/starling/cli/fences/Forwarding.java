@@ -60,13 +60,38 @@ public final class Forwarding {
         Forwarder stored = stored(fences, name)
                 .orElseThrow(() -> BadInput.of(
                         "the cluster has no forwarder %s; `starling status` lists the names", BadInput.quote(name)));
-        FenceResult result = fences.save(stored.toBuilder()
-                        .setVersion(stored.getVersion() + 1)
-                        .setRetired(true)
-                        .build())
-                .join();
+        retire(fences, stored);
+    }
+
+    /**
+     * Moves the place that is stored under the former name, once, so that no other target of that name finds it. Nothing is
+     * delivered between the two steps, so equal cursors show a move that was interrupted.
+     */
+    public static void rename(Fences fences, DefaultName names, String channel, Consumer<String> log) {
+        Forwarder former = stored(fences, names.former())
+                .filter(each -> !each.getRetired() && each.getChannel().equals(channel))
+                .orElse(null);
+        if (former == null) {
+            return;
+        }
+        Optional<Forwarder> present = stored(fences, names.present());
+        if (present.isEmpty()) {
+            saveOnce(fences, former.toBuilder().setName(names.present()), "renamed");
+        }
+        if (present.orElse(former).getCursor().equals(former.getCursor())) {
+            retire(fences, former);
+            log.accept("The forwarder " + names.former() + " is now called " + names.present() + ".");
+        }
+    }
+
+    private static void retire(Fences fences, Forwarder stored) {
+        saveOnce(fences, stored.toBuilder().setVersion(stored.getVersion() + 1).setRetired(true), "retired");
+    }
+
+    private static void saveOnce(Fences fences, Forwarder.Builder forwarder, String change) {
+        FenceResult result = fences.save(forwarder.build()).join();
         if (!FenceLoad.isDone(result)) {
-            throw new IllegalStateException("it was not retired. Try again. " + result.getError());
+            throw new IllegalStateException("it was not " + change + ". Try again. " + result.getError());
         }
     }
 
@@ -114,9 +139,6 @@ public final class Forwarding {
     }
 
     private void saveStart(String cursor, BooleanSupplier stopped) throws InterruptedException {
-        if (cursor.isEmpty()) {
-            throw new IllegalStateException("a new forwarder needs nodes of 0.7.0 or later. Upgrade them first");
-        }
         place.setCursor(cursor);
         while (!save() && !stopped.getAsBoolean()) {
             NANOSECONDS.sleep(SAVE_NANOS);

@@ -6,8 +6,6 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.model.BadInput;
 import io.starling.server.api.json.ByteBuilder;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
@@ -24,6 +22,7 @@ import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.HttpStatus;
@@ -100,12 +99,13 @@ public final class Webhook implements Sink {
     public void deliver(List<FenceEvent> events) throws IOException {
         var body = new ByteBuilder();
         events.forEach(event -> Sink.addLine(event, body));
+        var context = HttpClientContext.create();
         int status;
         try {
-            status = post(body);
+            status = post(body, context);
         } catch (IOException failure) {
-            // A server may close without reading a body that is too long. Its 413 is then lost with the connection.
-            if (failure.getCause() instanceof SocketException broken && !(broken instanceof ConnectException)) {
+            // A server may hang up on a body that is too long, or take too long for it. It has details once connected.
+            if (context.getEndpointDetails() != null) {
                 halve(events);
             }
             throw failure;
@@ -143,7 +143,7 @@ public final class Webhook implements Sink {
         }
     }
 
-    private int post(ByteBuilder body) throws IOException {
+    private int post(ByteBuilder body, HttpClientContext context) throws IOException {
         var post = new HttpPost(url);
         post.setAuthority(new URIAuthority(
                 post.getAuthority().getHostName(), post.getAuthority().getPort()));
@@ -154,7 +154,7 @@ public final class Webhook implements Sink {
                 .thenRunAsync(post::cancel);
         var status = new AtomicInteger();
         try {
-            return client.execute(post, answer -> {
+            return client.execute(post, context, answer -> {
                 status.set(answer.getCode());
                 var unusedToo = late.completeOnTimeout(true, BODY_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
                 return answer.getCode();

@@ -1,15 +1,14 @@
 package io.starling.cli.remote;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.starling.cli.fences.DefaultName;
 import io.starling.cli.fences.Forwarding;
 import io.starling.cli.fences.KafkaSink;
 import io.starling.cli.fences.Sink;
 import io.starling.cli.fences.Webhook;
 import io.starling.cli.ingest.KafkaOptions;
 import io.starling.client.EventStream;
+import io.starling.client.Fences;
 import io.starling.model.FenceRules;
 import java.io.IOException;
 import java.net.URI;
@@ -17,13 +16,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.stream.Stream;
-import org.apache.kafka.common.config.SaslConfigs;
-import org.apache.kafka.common.config.SslConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -118,7 +113,8 @@ public final class ForwardCommand implements Callable<Integer> {
                 var client = server.connect()) {
             long last = untilCaughtUp ? ServerOptions.await(client.get(".")).getSnapshot() : Long.MAX_VALUE;
             String start = "oldest".equals(from) ? EventStream.OLDEST : from;
-            var forwarding = new Forwarding(client.fences(), name(), channel, start, System.err::println);
+            var forwarding =
+                    new Forwarding(client.fences(), name(client.fences()), channel, start, System.err::println);
             System.out.println("Delivered " + forwarding.run(sink, last, () -> stopped) + " events.");
         } finally {
             ended.countDown();
@@ -136,26 +132,15 @@ public final class ForwardCommand implements Callable<Integer> {
         return topic == null ? channel : topic;
     }
 
-    /** Two targets must not share a place, and a URL may hold a secret. */
-    private String name() throws IOException {
-        String whole = channel + " " + (target.webhook != null ? target.webhook : target.brokers + " " + topic());
-        String account = String.join("\n", account());
-        int hash = account.isEmpty()
-                ? whole.hashCode()
-                : Hashing.sha256().hashString(whole + "\n" + account, UTF_8).asInt();
-        String kind = target.webhook != null ? "webhook" : "kafka";
-        return name != null ? name : "%.24s-%s-%08x".formatted(channel, kind, hash);
-    }
-
-    /** What tells two receivers at one address apart. */
-    private List<String> account() throws IOException {
-        if (target.brokers == null) {
-            return headers.stream().sorted().toList();
+    private String name(Fences fences) throws IOException {
+        if (name != null) {
+            return name;
         }
-        Map<String, Object> settings = KafkaOptions.settings(target.brokers, kafkaConfig);
-        return Stream.of(SaslConfigs.SASL_JAAS_CONFIG, SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG)
-                .filter(settings::containsKey)
-                .map(setting -> String.valueOf(settings.get(setting)))
-                .toList();
+        String brokers = target.brokers;
+        DefaultName names = brokers == null
+                ? DefaultName.ofWebhook(channel, Objects.requireNonNull(target.webhook), headers)
+                : DefaultName.ofKafka(channel, brokers, topic(), KafkaOptions.settings(brokers, kafkaConfig));
+        Forwarding.rename(fences, names, channel, System.err::println);
+        return names.present();
     }
 }

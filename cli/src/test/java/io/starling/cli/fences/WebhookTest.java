@@ -103,6 +103,24 @@ class WebhookTest {
     }
 
     @Test
+    void theyShrinkIfItReadsThePostAndHangsUp() throws Exception {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.close();
+        });
+        server.start();
+        try (var webhook =
+                new Webhook(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), List.of())) {
+            assertThatThrownBy(() -> webhook.deliver(Collections.nCopies(1000, EVENTS.get(0))))
+                    .isInstanceOf(IOException.class);
+            assertThat(webhook.mostAtOnce()).isEqualTo(500);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
     void andHoweverLongItsHeadIs() throws Exception {
         String headers = ("Set-Cookie: " + "x".repeat(9000) + "\r\n") + "Vary: x\r\n".repeat(120);
         assertThat(post("", "200 OK\r\n" + headers + "Content-Length: 0")).isNotEmpty();
