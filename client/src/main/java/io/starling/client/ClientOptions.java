@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** How a client connects. Each method changes these options and returns them. Leave them alone once connected. */
+/** How a client connects. Each method changes these options and returns them. A client keeps those that it connected with. */
 public final class ClientOptions {
     final Settings settings = new Settings();
     Loop.Factory loops = NettyLoop::new;

@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.starling.api.v1.DeleteMapRequest;
 import io.starling.api.v1.ListMapsRequest;
@@ -32,9 +33,14 @@ public final class RoadMaps {
     /**
      * Adds or replaces a map. Once this completes, the nodes have it and every gateway goes by it. It has no time limit.
      *
-     * @param file what {@code starling maps build} has made
+     * @param file what {@code starling maps build} has made. It is copied, and free for reuse on return.
      */
     public CompletableFuture<MapInfo> put(String name, ByteBuffer file) {
+        return put(name, ByteString.copyFrom(file.duplicate()));
+    }
+
+    /** The same without a copy. */
+    public CompletableFuture<MapInfo> put(String name, ByteString file) {
         return read().thenCompose(seen -> new MapUpload(loop, calls, executor, name, seen.getVersion(), file).start());
     }
 
@@ -57,12 +63,9 @@ public final class RoadMaps {
         });
     }
 
-    /** A node of release 0.7.0 lacks the call, and its cluster has no maps. */
     private CompletableFuture<MapList> read() {
-        return calls.call(StarlingGrpc.getListMapsMethod(), ListMapsRequest.getDefaultInstance(), parts -> parts.get(0))
-                .exceptionallyCompose(failure -> has(failure, Status.Code.UNIMPLEMENTED)
-                        ? CompletableFuture.completedFuture(MapList.getDefaultInstance())
-                        : CompletableFuture.failedFuture(failure));
+        return calls.call(
+                StarlingGrpc.getListMapsMethod(), ListMapsRequest.getDefaultInstance(), parts -> parts.get(0));
     }
 
     private static boolean has(Throwable failure, Status.Code code) {

@@ -60,7 +60,7 @@ public final class StarlingClient implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
 
     private StarlingClient(ClientOptions options) {
-        settings = options.settings;
+        settings = options.settings.copy();
         loopFactory = options.loops;
         callLoop = newLoop("calls");
         directory = new Directory(callLoop, settings);

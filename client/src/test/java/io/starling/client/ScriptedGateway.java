@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Attributes;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -22,10 +23,16 @@ import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.FenceResults;
 import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.ListMapsRequest;
+import io.starling.api.v1.MapInfo;
+import io.starling.api.v1.MapList;
+import io.starling.api.v1.MapPiece;
+import io.starling.api.v1.MembersRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
@@ -103,6 +110,8 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile UnaryOperator<Answered.Builder> onQuestion =
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
+    volatile ByteString uploaded = ByteString.EMPTY;
+    volatile Consumer<StreamObserver<FenceMembers>> onMembers = parts -> {};
     volatile BiConsumer<Subscriber, WatchOp> onWatchOp = (stream, op) -> {};
     volatile Consumer<StreamObserver<FenceResults>> onFences = replies -> {};
     volatile BiConsumer<EventsRequest, StreamObserver<EventsFrame>> onEvents = (request, frames) -> {};
@@ -212,6 +221,23 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void events(EventsRequest request, StreamObserver<EventsFrame> frames) {
         onEvents.accept(request, frames);
+    }
+
+    @Override
+    public void listMaps(ListMapsRequest request, StreamObserver<MapList> replies) {
+        replies.onNext(MapList.getDefaultInstance());
+        replies.onCompleted();
+    }
+
+    /** It takes the file, and never answers. */
+    @Override
+    public StreamObserver<MapPiece> putMap(StreamObserver<MapInfo> replies) {
+        return reader(replies, () -> {}, piece -> uploaded = uploaded.concat(piece.getContent()));
+    }
+
+    @Override
+    public void members(MembersRequest request, StreamObserver<FenceMembers> parts) {
+        onMembers.accept(parts);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.MapInfo;
 import io.starling.cli.maps.MapSource;
 import io.starling.client.StarlingClient;
@@ -58,7 +59,7 @@ public final class MapsCommand {
         MapRules.checkName(name);
         RoadMap map = MapSource.read(file, traveller.profile());
         try (var client = server.connectBriefly()) {
-            print(List.of(ServerOptions.await(client.maps().put(name, map.file()))));
+            print(List.of(ServerOptions.await(client.maps().put(name, UnsafeByteOperations.unsafeWrap(map.file())))));
         }
         return 0;
     }

@@ -70,6 +70,7 @@ public final class Calls {
     private final Directory directory;
     private final Settings settings;
     private final Set<Call<?, ?>> open = new LinkedHashSet<>();
+    private final Set<Runnable> stops = new LinkedHashSet<>();
     private final Allowance repeats = new Allowance();
 
     /** When the newest of the small queries that have been answered was asked. */
@@ -168,8 +169,23 @@ public final class Calls {
         }
     }
 
+    /** For work that is no call of these. It is stopped, on the loop, if the client closes before it is done. */
+    void failAtClose(CompletableFuture<?> work, Runnable stop) {
+        if (!loop.execute(() -> {
+            if (closed) {
+                stop.run();
+            } else {
+                stops.add(stop);
+            }
+        })) {
+            throw Failure.closed();
+        }
+        var unused = work.whenComplete((result, failure) -> loop.execute(() -> stops.remove(stop)));
+    }
+
     public void close() {
         closed = true;
+        List.copyOf(stops).forEach(Runnable::run);
         questions.close();
         List.copyOf(open).forEach(call -> call.fail(Failure.closed()));
     }

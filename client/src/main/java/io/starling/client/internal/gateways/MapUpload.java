@@ -12,7 +12,6 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.client.StarlingException;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Loop;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,29 +32,49 @@ public final class MapUpload {
     private final Calls calls;
     private final Executor executor;
     private final MapPiece head;
-    private final ByteBuffer file;
+    private final ByteString file;
     private int attempts;
+    private @Nullable Attempt attempt;
 
-    public MapUpload(Loop loop, Calls calls, Executor executor, String name, long seen, ByteBuffer file) {
+    public MapUpload(Loop loop, Calls calls, Executor executor, String name, long seen, ByteString file) {
         this.loop = loop;
         this.calls = calls;
         this.executor = executor;
-        this.file = file.slice();
+        this.file = file;
         head = MapPiece.newBuilder().setName(name).setSeen(seen).build();
     }
 
     public CompletableFuture<MapInfo> start() {
-        calls.withGateway(tried, gateway -> new Attempt(gateway).start(), this::retry);
+        calls.failAtClose(result, this::stop);
+        seekGateway();
         return result;
+    }
+
+    private void seekGateway() {
+        calls.withGateway(tried, this::sendTo, this::retry);
+    }
+
+    private void sendTo(Gateway gateway) {
+        if (attempts < MOST_ATTEMPTS) {
+            attempt = new Attempt(gateway);
+            attempt.start();
+        }
+    }
+
+    private void stop() {
+        attempts = MOST_ATTEMPTS;
+        if (attempt != null) {
+            attempt.closed = true;
+            attempt.channel.shutdownNow();
+        }
+        fail(Failure.closed());
     }
 
     private void retry(StarlingException failure) {
         if (++attempts == MOST_ATTEMPTS) {
             fail(failure);
-        } else {
-            loop.schedule(PAUSE_NANOS, () -> {
-                var unused = start();
-            });
+        } else if (attempts < MOST_ATTEMPTS) {
+            loop.schedule(PAUSE_NANOS, this::seekGateway);
         }
     }
 
@@ -67,7 +86,7 @@ public final class MapUpload {
         private final Gateway gateway;
         private final ManagedChannel channel;
         private final ClientCall<MapPiece, MapInfo> call;
-        private final ByteBuffer unsent = file.duplicate();
+        private ByteString unsent = file;
         private @Nullable MapInfo reply;
         private boolean sent;
         private boolean closed;
@@ -88,9 +107,10 @@ public final class MapUpload {
         @Override
         public void onReady() {
             while (!sent && call.isReady()) {
-                ByteString piece = ByteString.copyFrom(unsent, Math.min(PIECE_BYTES, unsent.remaining()));
+                ByteString piece = unsent.substring(0, Math.min(PIECE_BYTES, unsent.size()));
+                unsent = unsent.substring(piece.size());
                 call.sendMessage(MapPiece.newBuilder().setContent(piece).build());
-                sent = !unsent.hasRemaining();
+                sent = unsent.isEmpty();
                 if (sent) {
                     call.halfClose();
                 }
@@ -109,8 +129,6 @@ public final class MapUpload {
             MapInfo map = reply;
             if (map != null) {
                 executor.execute(() -> result.complete(map));
-            } else if (status.getCode() == Status.Code.UNIMPLEMENTED) {
-                fail(Failure.invalid("maps need release 0.8.0 on every node, and then `starling upgrade`"));
             } else if (Calls.isWorthRetrying(status)) {
                 retry(new Failure(gateway.address, status).asException());
             } else {

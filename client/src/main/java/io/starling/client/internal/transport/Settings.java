@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The values of a {@code ClientOptions}, which says what each means. */
-public final class Settings {
+public final class Settings implements Cloneable {
     private static final AtomicBoolean ANY_STARTED = new AtomicBoolean();
 
     public List<String> servers = List.of();
@@ -49,6 +49,15 @@ public final class Settings {
 
     /** Whether this process has had a client, and so has loaded the code for connections. */
     public AtomicBoolean anyStarted = ANY_STARTED;
+
+    /** Later changes of these leave it alone. */
+    public Settings copy() {
+        try {
+            return (Settings) clone();
+        } catch (CloneNotSupportedException impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
 
     /** Why a result is stale that lacks this client's own late writes. */
     public StaleCause ownCause() {

@@ -1,0 +1,49 @@
+package io.starling.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What a caller may do once a call has returned. */
+class ArgumentsTest extends TwoGateways {
+    @Test
+    void aMapsBufferMayBeFilledAgain() {
+        ByteBuffer file = ByteBuffer.wrap("-moscow".getBytes(UTF_8)).position(1);
+        var unused = connect(options(first).pinned(true)).maps().put("moscow", file);
+        file.put("berlin".getBytes(UTF_8));
+        time.advance(100);
+
+        assertThat(first.uploaded.toStringUtf8()).isEqualTo("moscow");
+    }
+
+    @Test
+    void theOptionsMayBeChangedForAnotherClient() {
+        first.requiredToken = "mine";
+        first.holdsAnswers = true;
+        ClientOptions options = options(first).pinned(true).token("mine");
+        StarlingClient client = connect(options);
+        options.timeout(Duration.ofMillis(100));
+        var answer = client.query(Queries.ids("car").build());
+        time.advance(300);
+
+        assertThat(answer).isNotDone();
+    }
+
+    @Test
+    void closingTheClientEndsAnUpload() {
+        StarlingClient client = connect(options(first).pinned(true));
+        var put = client.maps().put("moscow", ByteBuffer.allocate(10));
+        time.advance(100);
+        assertThat(first.uploaded).hasSize(10);
+
+        client.close();
+
+        assertThat(put).isDone();
+        assertThatThrownBy(put::join).hasMessageContaining("The client is closed");
+        assertThat(first.openStreamsFor).isEmpty();
+    }
+}
