@@ -77,6 +77,32 @@ class IngestBrokersIT extends WithKafka {
         }
     }
 
+    @Test
+    @Timeout(180)
+    void waitsForAKilledBrokerOnlyWhileKafkaListsIt() throws Exception {
+        upWithTheGroupOnTheFirstBroker();
+        Process running;
+        try (var unused = new KafkaBroker(folder, broker, KafkaBroker.Linked.LEADER)) {
+            awaitSecondBroker();
+            createTopic(new NewTopic("fixes", Map.of(0, List.of(1))));
+            sendCars(0, 100);
+            running = starling.start(ingest);
+            until(running, () -> count() == 100);
+        }
+        long killedAt = System.nanoTime(); // TMP
+        sendCars(0, 100);
+
+        until(running, () -> count() == 200);
+        System.out.println("STALL " + (System.nanoTime() - killedAt) / 1e9 + " "
+                + starling.output()
+                        .lines()
+                        .filter(l -> l.contains("Kafka lists"))
+                        .count()); // TMP
+
+        assertThat(admin.describeCluster().nodes().get()).hasSize(1);
+        until(running, () -> !isStale());
+    }
+
     private void upWithTheGroupOnTheFirstBroker() throws Exception {
         starling.run("up --nodes 1 --dir cluster --port " + starling.port);
         admin.createTopics(List.of(new NewTopic("starling-bad-records", 1, (short) 1)))

@@ -18,6 +18,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -35,6 +36,9 @@ class BrokerLayoutsTest {
     /** One that has no width here does not answer. */
     private final Map<Node, Integer> knownWidths = new HashMap<>(Map.of(LEADER, 1, OTHER, 1));
 
+    /** The brokers that each one lists, if not both. */
+    private final Map<Node, List<Node>> lists = new HashMap<>();
+
     @Test
     void aGrowthShowsThoughTheLeaderHasNotHeardOfIt() {
         knownWidths.put(OTHER, 2);
@@ -43,13 +47,30 @@ class BrokerLayoutsTest {
     }
 
     @Test
-    void onlyTheLeaderMustAnswer() {
+    void aListedBrokerMustAnswerThoughItHoldsNothing() {
         knownWidths.remove(OTHER);
-        assertThat(askWidths()).containsExactly(1);
+        assertThatThrownBy(this::askWidths)
+                .isInstanceOf(RetriableException.class)
+                .hasMessageContaining("other:9092");
 
-        knownWidths.put(OTHER, 1);
+        lists.put(LEADER, List.of(LEADER));
+        assertThat(askWidths()).containsExactly(1);
+    }
+
+    @Test
+    void theLeaderMustAnswerListedOrNot() {
         knownWidths.remove(LEADER);
+        lists.put(OTHER, List.of(OTHER));
+
         assertThatThrownBy(this::askWidths).isInstanceOf(RetriableException.class);
+    }
+
+    @Test
+    void aBrokerThatHasLostTheControllerMakesNobodyWaitForTheDead() {
+        lists.put(LEADER, List.of(LEADER));
+        lists.put(OTHER, List.of(LEADER, OTHER, new Node(3, "dead", 9092)));
+
+        assertThat(askWidths()).containsExactly(1, 1);
     }
 
     private List<Integer> askWidths() {
@@ -66,8 +87,13 @@ class BrokerLayoutsTest {
         }
     }
 
-    private static MetadataResponse answerWith(int width) {
+    private static MetadataResponse answerWith(int width, List<Node> listed) {
         var data = new MetadataResponseData();
+        listed.forEach(each -> data.brokers()
+                .add(new MetadataResponseBroker()
+                        .setNodeId(each.id())
+                        .setHost(each.host())
+                        .setPort(each.port())));
         data.topics()
                 .add(new MetadataResponseTopic()
                         .setName(FIXES.topic())
@@ -91,7 +117,9 @@ class BrokerLayoutsTest {
                 BiConsumer<T, AbstractResponse> onAnswer) {
             subjects.forEach((broker, subject) -> {
                 if (knownWidths.containsKey(broker)) {
-                    onAnswer.accept(subject, answerWith(knownWidths.get(broker)));
+                    onAnswer.accept(
+                            subject,
+                            answerWith(knownWidths.get(broker), lists.getOrDefault(broker, List.of(LEADER, OTHER))));
                 }
             });
         }
