@@ -13,6 +13,7 @@ from aiohttp import test_utils, web
 from starling_client import Starling, StarlingError
 from starling_client.calls import Call
 from starling_client.route import Route
+from starling_client.way import Way
 
 
 def report(id, seq=1):
@@ -23,7 +24,8 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         self.sent, self.words, self.snapshot = [], asyncio.Queue(), 5
         self.held, self.freed = asyncio.Event(), asyncio.Event()
-        self.told, self.last_words = set(), {}
+        self.told, self.last_words, self.hears = set(), {}, asyncio.Event()
+        self.hears.set()
         self.starling = await self.enterAsyncContext(Starling(await self.serve(), patience=60, retry_for=600))
 
     async def serve(self):
@@ -32,6 +34,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
                         web.post("/v1/query", self.query)])
         server = await self.enterAsyncContext(test_utils.TestServer(app))
         self.addCleanup(self.freed.set)
+        self.addCleanup(self.hears.set)
         return str(server.make_url(""))
 
     async def write(self, request):
@@ -55,6 +58,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         self.told.add(request.host)
         self.last_words[request.transport] = int(request.query["ms"])
         self.words.put_nowait(int(request.query["ms"]))
+        await self.hears.wait()
         return web.json_response({})
 
     async def query(self, _):
@@ -201,7 +205,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         results = await asyncio.gather(*(self.starling.write([write]) for write in writes), return_exceptions=True)
         self.assertIsInstance(results[1], TypeError)
         self.assertEqual(self.sent, [report("car"), report("car", 3)])
-        self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
+        self.assertEqual(self.starling._backlog.own.fresh_until(9), math.inf)
 
     async def test_writes_keep_their_order_however_they_are_awaited(self):
         calls = [self.starling.write([report("car", seq)]) for seq in (1, 2)]
@@ -274,7 +278,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         for call in (sent, queued, refused, new):
             call.cancel()
         await self.starling.write([report("unheard", 0), report("car", 0)])
-        self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
+        self.assertEqual(self.starling._backlog.own.fresh_until(9), math.inf)
 
     async def test_so_does_one_that_is_closed_while_it_is_retried(self):
         call = self.starling.write([report("unheard")])
@@ -282,7 +286,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
             await asyncio.sleep(0.01)
         call.close()
         await self.starling.write([report("unheard", 0)])
-        self.assertEqual(self.starling._backlog.fresh_until(9), math.inf)
+        self.assertEqual(self.starling._backlog.own.fresh_until(9), math.inf)
 
     async def test_what_is_given_up_behind_a_new_id_without_room_makes_nothing_stale(self):
         self.starling._nodes.retry_for, self.snapshot = 0, 9
@@ -292,7 +296,6 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.starling.write([report("unheard", 2)])
         self.assertFalse(await self.is_stale())
 
-    @unittest.expectedFailure  # renewed-links: a node keeps the last word of a closed connection for a second.
     async def test_a_wait_is_also_withdrawn_on_the_connections_that_have_just_been_replaced(self):
         call = asyncio.create_task(self.starling.write([report("slow")]))
         await self.await_word(lambda _: len(self.last_words) > 12)
@@ -301,6 +304,37 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await call
         await self.starling._backlog._teller
         self.assertEqual([ms for ms in self.last_words.values() if ms > max(lapsed_ms, 0)], [])
+
+    async def test_words_that_get_no_answer_are_not_repeated(self):
+        self.hears.clear()
+        self.enterContext(mock.patch("starling_client.words.WORD_SECONDS", 600))
+        offer = self.enterContext(mock.patch.object(self.starling._backlog._names, "offer"))
+        call = asyncio.create_task(self.starling.write([report("slow")]))
+        await self.await_word(lambda _: len(self.last_words) >= 9)
+        for _ in range(10):
+            ticks = offer.call_count
+            while offer.call_count == ticks:
+                await asyncio.sleep(0.01)
+        self.assertEqual(len(self.last_words), 9)
+        self.hears.set()
+        self.freed.set()
+        await call
+        await self.starling._backlog._teller
+        self.assertEqual(set(self.last_words.values()), {0})
+
+    async def test_a_way_that_fails_rests_ever_longer(self):
+        route, now, rests = self.starling._nodes.route, 0, []
+        way = Way(route, route.addresses.queue[0])
+        self.addAsyncCleanup(way.close)
+        with mock.patch("starling_client.way.time", mock.Mock(monotonic=lambda: now / 1000)):
+            for _ in range(7):
+                self.assertFalse(await way.post("/v1/nothing", None, 600))
+                failed_at = now
+                while not way.is_ready:
+                    now += 1
+                rests.append(now - failed_at)
+        for rest, most in zip(rests, (50, 100, 200, 400, 800, 1000, 1000), strict=True):
+            self.assertTrue(most / 2 <= rest <= most + 1, rests)
 
     async def test_a_long_wait_is_told_at_more_addresses(self):
         servers = [await self.serve() for _ in range(5)]

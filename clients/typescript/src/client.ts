@@ -43,7 +43,7 @@ export class Starling {
     const { clusterId, token, space, name, patienceMs = 1000, retryForMs = 10_000 } = options;
     this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs, space, name), patienceMs, retryForMs);
     this.#backlog = new Backlog(this.#nodes.route);
-    this.#stream = new Stream(this.#nodes, this.#backlog);
+    this.#stream = new Stream(this.#nodes, this.#backlog.own);
     this.#turns = new Turns(this.#settle.bind(this), this.#backlog);
   }
 
@@ -76,15 +76,19 @@ export class Starling {
   }
 
   async query(query: Query): Promise<Result> {
-    return this.#toResult((await this.#read<SentResult>('/v1/query', query))!);
+    const askedAt = performance.now();
+    return this.#toResult((await this.#read<SentResult>('/v1/query', query))!, askedAt);
   }
 
   /** Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place. */
   async queryAll(queries: readonly Query[]): Promise<(Result | StarlingError)[]> {
     if (queries.length === 0) return [];
+    const askedAt = performance.now();
     const reply = await this.#fetch('/v1/queries', queries.map((query) => JSON.stringify(query)).join('\n'));
     const answers = parseLines<SentResult | { error: string }>(reply!.toString());
-    return answers.map((answer) => ('error' in answer ? new StarlingError(answer.error) : this.#toResult(answer)));
+    return answers.map((answer) =>
+      'error' in answer ? new StarlingError(answer.error) : this.#toResult(answer, askedAt),
+    );
   }
 
   /** Undefined if the object is absent. With `absent`, one that has expired is given at its last place. */
@@ -123,8 +127,9 @@ export class Starling {
 
   /** Who is inside, in order of arrival and each with `entered`. Undefined if there is no such fence. */
   async members(fence: string): Promise<Result | undefined> {
+    const askedAt = performance.now();
     const answer = await this.#read<SentResult>(`/v1/fences/${encodeURIComponent(fence)}/members`);
-    return answer && this.#toResult(answer);
+    return answer && this.#toResult(answer, askedAt);
   }
 
   /** For `for await`. It begins after a cursor, at 'now', or else with the oldest event that is kept. */
@@ -190,9 +195,10 @@ export class Starling {
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
   }
 
-  #toResult({ snapshot, stale, staleBecause, objects = [], count, map, offRoad, center }: SentResult): Result {
+  #toResult(answer: SentResult, askedAt: number): Result {
+    const { snapshot, staleBecause, objects = [], count, map, offRoad, center } = answer;
     const members = objects.map((sent) => toMember(sent, snapshot));
-    stale ||= performance.now() >= this.#backlog.freshUntil(snapshot);
+    const stale = answer.stale || performance.now() >= this.#backlog.own.freshUntil(snapshot, askedAt);
     const result = {
       snapshot,
       stale,
@@ -202,7 +208,7 @@ export class Starling {
       ...(offRoad && { offRoad }),
       ...(center !== undefined && { center }),
     };
-    return stale ? { ...result, staleBecause: this.#backlog.cause(snapshot, staleBecause) } : result;
+    return stale ? { ...result, staleBecause: this.#backlog.own.cause(snapshot, staleBecause, askedAt) } : result;
   }
 
   async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry): Promise<WriteResult[]> {

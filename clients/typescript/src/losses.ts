@@ -2,7 +2,7 @@
 import type { Backlog } from './backlog.js';
 import { parse, type Encoded } from './json.js';
 import type { Counter, Write } from './messages.js';
-import type { Wait } from './names.js';
+import type { Wait } from './ownWrites.js';
 
 /** As long as a node counts a write that nobody tries again. */
 const LAPSE_MS = 10_000;

@@ -1,47 +1,29 @@
 // Names the live writes that wait here to a node, which then makes only the results stale that they could change.
-import type { Encoded } from './json.js';
 import { WRITES_IN_A_REQUEST } from './order.js';
+import { VALID_MS, isNamed, type OwnWrites, type Wait } from './ownWrites.js';
 import type { Route } from './route.js';
-import { Visit } from './visit.js';
+import { Way, spread } from './way.js';
 
 export const DUE_MS = 200;
 const RENEW_MS = 1000;
-/** A node keeps a name half a second longer, for the pongs that have passed it. */
-const VALID_MS = 1500;
-/** After this, the next address is tried too. */
+/** After this, the next way is tried too. */
 const PATIENCE_MS = 100;
 const MOST_OPEN_ROUNDS = 3;
 /** A request has at most so many writes at first. That grows while they are taken quickly, so they fill no narrow link. */
 const LEAST_ROOM = 32;
 const GROWTH = 4;
-/** A node of 0.7.0, or one before the upgrade, takes none. It is asked again after this long. */
-const DECLINED_MS = 1000;
 /** More are overload, which names would only add to. */
 const MOST_WRITES = 20_000;
 /** If the cluster is slow, nearly every write waits. So new names are a small share of all writes. */
 const NAMES_PER_WRITE = 0.05;
 const NAMES_PER_MS = 1;
-const TAKEN = /^{"takenOver":true/;
+const TAKEN = '{"takenOver":true';
 
-/** A live write that results may lack. */
-export interface Wait {
-  readonly write: Encoded;
-  readonly triedAt: number;
-  namedAt: number;
-  givenUpAt?: number;
-}
-
-export function isNamed({ namedAt }: Wait, now: number): boolean {
-  return now < namedAt + VALID_MS;
-}
-
-/** Gets the given-up writes among those that a node took, and their longest wait without a name. */
-type OnNamed = (givenUp: Wait[], waitedMs: number) => void;
-
-/** Its requests have connections of their own, and each round goes to one address. */
+/** Its requests have ways of their own, and each round takes the next. */
 export class Names {
   readonly #route: Route;
-  readonly #onNamed: OnNamed;
+  readonly #own: OwnWrites;
+  readonly #ways = new Map<string, Way>();
   #openRounds = 0;
   #turn = 0;
   #room = LEAST_ROOM;
@@ -49,9 +31,9 @@ export class Names {
   #allowance = 2 * MOST_WRITES;
   #earnedAt = performance.now();
 
-  constructor(route: Route, onNamed: OnNamed) {
+  constructor(route: Route, own: OwnWrites) {
     this.#route = route;
-    this.#onNamed = onNamed;
+    this.#own = own;
   }
 
   onWrite(): void {
@@ -73,10 +55,27 @@ export class Names {
     return isNamed(wait, now) ? now - wait.namedAt >= RENEW_MS || wait.givenUpAt !== undefined : this.#allowance > 0;
   }
 
-  /** Goes on for as long as its address takes them quickly. */
+  #nextWay(): Way | undefined {
+    const places = spread(this.#route.addresses.queue, MOST_OPEN_ROUNDS);
+    for (const [key, way] of this.#ways) {
+      if (!way.isBusy && !places.some((place) => place.key === key)) {
+        this.#ways.delete(key);
+        way.close();
+      }
+    }
+    for (let tries = 0; tries < places.length; tries++) {
+      const { key, address } = places[++this.#turn % places.length]!;
+      const way = this.#ways.get(key) ?? new Way(this.#route, address);
+      this.#ways.set(key, way);
+      if (way.isReady) return way;
+    }
+    return undefined;
+  }
+
+  /** Goes on for as long as its way takes them quickly. */
   async #sendRound(due: Wait[]): Promise<void> {
-    const { queue } = this.#route.addresses;
-    const visit = new Visit(queue[++this.#turn % queue.length]!);
+    const way = this.#nextWay();
+    if (!way) return;
     this.#openRounds++;
     try {
       for (const isGivenUp of [false, true]) {
@@ -85,7 +84,7 @@ export class Names {
           const [sentAt, some] = [performance.now(), alike.splice(0, this.#room)];
           this.#pausedUntil = sentAt + PATIENCE_MS;
           this.#allowance -= some.filter((wait) => !isNamed(wait, sentAt)).length;
-          if (!(await this.#send(visit, some, isGivenUp)) || performance.now() - sentAt >= PATIENCE_MS) {
+          if (!(await this.#send(way, some, isGivenUp)) || performance.now() - sentAt >= PATIENCE_MS) {
             this.#room = LEAST_ROOM;
             return;
           }
@@ -94,24 +93,16 @@ export class Names {
       }
     } finally {
       this.#openRounds--;
-      visit.finish();
     }
   }
 
-  async #send(visit: Visit, waits: Wait[], isGivenUp: boolean): Promise<boolean> {
+  async #send(way: Way, waits: Wait[], isGivenUp: boolean): Promise<boolean> {
     const now = performance.now();
     const waitedMs = Math.max(...waits.map((wait) => (isNamed(wait, now) ? 0 : now - wait.triedAt)));
     let path = `/v1/waiting/writes?ms=${1 + Math.floor(waitedMs)}`;
     if (isGivenUp) path += `&givenUpMs=${1 + Math.floor(now - Math.max(...waits.map(({ givenUpAt }) => givenUpAt!)))}`;
-    const headers = { ...this.#route.headers, ...this.#route.clock.stamp(VALID_MS) };
-    const body = waits.map(({ write }) => write.line).join('\n');
-    const reply = await visit.exchange(path, headers, body, AbortSignal.timeout(VALID_MS)).catch(() => undefined);
-    if (reply?.status !== 200 || !TAKEN.test(reply.bytes.toString())) {
-      if (reply && this.#turn % this.#route.addresses.queue.length === 0) this.#pausedUntil = now + DECLINED_MS;
-      return false;
-    }
-    for (const wait of waits) wait.namedAt = Math.max(wait.namedAt, now);
-    this.#onNamed(isGivenUp ? waits : [], waitedMs + performance.now() - now);
-    return true;
+    const isTaken = await way.post(path, waits.map(({ write }) => write.line).join('\n'), VALID_MS, TAKEN);
+    if (isTaken) this.#own.onNamed(waits, now, isGivenUp);
+    return isTaken;
   }
 }

@@ -3,10 +3,10 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
 import type { Address } from './addresses.js';
-import { FRESH_MS, type Backlog } from './backlog.js';
 import { parseBytes } from './json.js';
 import type { Query, SentResult, StaleCause } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, type Nodes } from './nodes.js';
+import { FRESH_MS, type OwnWrites } from './ownWrites.js';
 import type { Visit } from './visit.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
 
@@ -38,7 +38,7 @@ const log = debuglog('starling');
 /** Pings its node, and registers everything at the next one when this one has not been fresh for too long. */
 export class Stream {
   readonly #nodes: Nodes;
-  readonly #backlog: Backlog;
+  readonly #own: OwnWrites;
   readonly #watches = new Map<string, WatchState>();
   readonly #pingTimes = new Map<number, number>();
   #progress: Progress = { snapshot: 0, freshUntil: -Infinity, lagging: new Set() };
@@ -56,15 +56,15 @@ export class Stream {
   #patienceMs: number;
   #pauseMs = PAUSE_MS;
 
-  constructor(nodes: Nodes, backlog: Backlog) {
-    this.#backlog = backlog;
+  constructor(nodes: Nodes, own: OwnWrites) {
+    this.#own = own;
     this.#nodes = nodes;
     this.#patienceMs = nodes.patienceMs;
   }
 
   watch(query: Query, moves: boolean, name = ''): Watch {
     const closings = this.#closings;
-    const cause = this.#backlog.cause.bind(this.#backlog);
+    const cause = this.#own.cause.bind(this.#own);
     const state = new WatchState(`${name && `${name}#`}${++this.#names}`, moves, cause, (changed) => {
       changed.closed ||= this.#closings > closings; // It may have been resting when the client was closed.
       this.#publish(changed);
@@ -210,7 +210,7 @@ export class Stream {
   /** Returns whether this node does as well as any could. */
   #onProgress(line: ProgressLine): boolean {
     const sentAt = line.stale ? -Infinity : (this.#pingTimes.get(line.pong ?? 0) ?? -Infinity);
-    const freshUntil = Math.min(sentAt + FRESH_MS, this.#backlog.freshUntil(line.progress, sentAt));
+    const freshUntil = Math.min(sentAt + FRESH_MS, this.#own.freshUntil(line.progress, sentAt));
     this.#progress = {
       snapshot: line.progress,
       freshUntil,

@@ -3,8 +3,8 @@ import type { Backlog } from './backlog.js';
 import { encode, faultOf, type Encoded } from './json.js';
 import { Losses } from './losses.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
-import type { Wait } from './names.js';
 import { requests } from './order.js';
+import type { Wait } from './ownWrites.js';
 
 const LIVE_PATH = '/v1/write';
 /** A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale. */

@@ -168,11 +168,11 @@ export class WatchState implements Watch {
 
   onProgress(progress: Progress): void {
     if (!this.answered) return;
-    const lags = progress.lagging.has(this.name);
+    const [lags, before] = [progress.lagging.has(this.name), this.#freshUntil];
     this.#freshUntil = lags ? -Infinity : progress.freshUntil;
     this.#staleBecause = (lags ? this.#staleBecause : undefined) ?? progress.staleBecause;
     if (!lags) this.#snapshot = Math.max(this.#snapshot, progress.snapshot);
-    if (this.#shown?.stale !== false || this.#freshUntil === -Infinity) this.#wake();
+    if (this.#shown?.stale !== false || this.#freshUntil < before) this.#wake();
   }
 
   /** Ends with the next news, or when a fresh result's time is up. */

@@ -14,12 +14,13 @@ async function until(condition) {
 }
 
 async function setUp(context, retryForMs = 30_000) {
-  const node = { sent: [], words: [], wordSockets: new Set(), snapshot: 5, isFreed: false };
+  const node = { sent: [], words: [], wordSockets: new Map(), snapshot: 5, isFreed: false, isDeaf: false };
   const server = createServer(async (request, reply) => {
     const [{ pathname, searchParams }, body] = [new URL(request.url, 'http://node'), await text(request)];
     if (pathname === '/v1/waiting') {
       node.words.push(Number(searchParams.get('ms')));
-      node.wordSockets.add(request.socket);
+      node.wordSockets.set(request.socket, node.words.at(-1));
+      while (node.isDeaf && !node.isFreed) await sleep(5);
     }
     if (pathname !== '/v1/write') return reply.end(JSON.stringify({ snapshot: node.snapshot, stale: false }));
     const writes = body.split('\n').map((line) => JSON.parse(line));
@@ -146,4 +147,30 @@ test('a wait is told on ever new connections to one address, though each answers
   node.isFreed = true;
   await call;
   await until(() => node.words.includes(0));
+});
+
+test('a wait is also withdrawn on the connections that have just been replaced', async (context) => {
+  const { node, starling } = await setUp(context);
+  const call = starling.write([report('slow')]);
+  await until(() => node.wordSockets.size > 12);
+  const lapsedMs = Math.max(...node.words) - 500;
+  node.isFreed = true;
+  await call;
+  await until(() => [...node.wordSockets.values()].every((ms) => ms <= lapsedMs));
+});
+
+test('words that get no answer are not repeated', async (context) => {
+  const timers = context.mock.method(globalThis, 'setInterval');
+  context.mock.method(AbortSignal, 'timeout', () => new AbortController().signal);
+  const { node, starling } = await setUp(context);
+  node.isDeaf = true;
+  const call = starling.write([report('slow')]);
+  await until(() => node.wordSockets.size >= 9);
+  const tick = timers.mock.calls.find(({ arguments: [, ms] }) => ms === 50).arguments[0];
+  for (let times = 0; times < 10; times++) tick();
+  await starling.query({ ids: ['car'] });
+  const words = node.words.length;
+  node.isFreed = true;
+  await call;
+  assert.equal(words, 9);
 });

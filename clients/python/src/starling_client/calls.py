@@ -7,7 +7,7 @@ import inspect
 import itertools
 import time
 import weakref
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, Callable, Coroutine, TypeVar
 
 from .messages import StarlingError, Write, WriteResult
@@ -30,7 +30,7 @@ class Call:
     number: int
     writes: list[Write]
     live: bool
-    made_at: float = field(default_factory=time.monotonic)
+    made_at: float
     latest: Latest | None = None
     """Only a lazy call has it."""
     unstarted: Coroutine[Any, Any, object] | None = None
@@ -65,12 +65,12 @@ class Calls:
 
     def eager(self, writes: list[Write], live: bool) -> Coroutine[Any, Any, list[WriteResult]]:
         """The writes leave whether or not the coroutine has started."""
-        return self._add(Call(next(self._numbers), writes, live), list)
+        return self._add(Call(next(self._numbers), writes, live, time.monotonic()), list)
 
     def lazy(self, write: Write, answer: Callable[[list[WriteResult]], Answer]) -> Coroutine[Any, Any, Answer]:
         """The write leaves only once the coroutine has started, since its caller may have made it as a spare."""
         latest = self._latest.setdefault(object_of(write), Latest())
-        return self._add(Call(next(self._numbers), [write], live=True, latest=latest), answer)
+        return self._add(Call(next(self._numbers), [write], True, time.monotonic(), latest), answer)
 
     def _add(self, call: Call, answer: Callable[[list[WriteResult]], Answer]) -> Coroutine[Any, Any, Answer]:
         async def wait() -> Answer:

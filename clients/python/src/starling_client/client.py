@@ -37,7 +37,7 @@ class Starling:
                  space: str | None = None, name: str | None = None) -> None:
         self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience, space, name), patience, retry_for)
         self._backlog = Backlog(self._nodes.route)
-        self._stream = Stream(self._nodes, self._backlog)
+        self._stream = Stream(self._nodes, self._backlog.own)
         self._calls = Calls(Turns(self._nodes, self._backlog).queue)
 
     async def __aenter__(self) -> Self:
@@ -85,14 +85,15 @@ class Starling:
 
     @copies_arguments
     async def query(self, query: Query) -> Result:
-        return self._to_result(await self._read("/v1/query", json.dumps(query).encode()))
+        asked_at = time.monotonic()
+        return self._to_result(await self._read("/v1/query", json.dumps(query).encode()), asked_at)
 
     @copies_arguments
     async def query_all(self, queries: Iterable[Query]) -> list[Result | StarlingError]:
         """Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place."""
-        lines = [json.dumps(query) for query in queries]
+        lines, asked_at = [json.dumps(query) for query in queries], time.monotonic()
         reply = await self._fetch("/v1/queries", "\n".join(lines).encode()) if lines else None
-        return [StarlingError(answer["error"]) if "error" in answer else self._to_result(answer)
+        return [StarlingError(answer["error"]) if "error" in answer else self._to_result(answer, asked_at)
                 for answer in map(json.loads, (reply or b"").splitlines())]
 
     async def get(self, id: str, *, absent: bool = False) -> Member | None:
@@ -123,8 +124,9 @@ class Starling:
 
     async def members(self, fence: str) -> Result | None:
         """Who is inside, in order of arrival and each with `entered`. None if there is no such fence."""
+        asked_at = time.monotonic()
         answer = await self._read(f"/v1/fences/{quote(fence, safe='')}/members", None)
-        return None if answer is None else self._to_result(answer)
+        return None if answer is None else self._to_result(answer, asked_at)
 
     def events(self, channel: str, after: str | None = None) -> Events:
         """For `async for`. It begins after a cursor, at "now", or else with the oldest event that is kept."""
@@ -172,10 +174,11 @@ class Starling:
                 cause = cause if cause and isinstance(failure, Unsent) else failure
         raise StarlingError(f"No node answered. The last was {cause}") from cause
 
-    def _to_result(self, answer: Any) -> Result:
+    def _to_result(self, answer: Any, asked_at: float) -> Result:
+        own = self._backlog.own
         objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
-        stale = answer["stale"] or time.monotonic() >= self._backlog.fresh_until(answer["snapshot"])
-        cause = self._backlog.cause(answer["snapshot"], answer.get("staleBecause")) if stale else None
+        stale = answer["stale"] or time.monotonic() >= own.fresh_until(answer["snapshot"], asked_at)
+        cause = own.cause(answer["snapshot"], answer.get("staleBecause"), asked_at) if stale else None
         return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)),
                       map=answer.get("map"), off_road=answer.get("offRoad", False), stale_because=cause,
                       center=answer.get("center"))

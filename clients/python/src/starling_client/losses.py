@@ -8,8 +8,8 @@ from typing import Any, Mapping
 
 from .backlog import Backlog
 from .messages import Write
-from .names import Wait
 from .order import object_of
+from .own_writes import Wait
 
 # As long as a node counts a write that nobody tries again.
 LAPSE_SECONDS = 10.0

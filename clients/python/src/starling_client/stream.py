@@ -11,9 +11,9 @@ from typing import Any
 
 import aiohttp
 
-from .backlog import FRESH_SECONDS, Backlog
 from .messages import Query, StarlingError, Unsent
 from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes
+from .own_writes import FRESH_SECONDS, OwnWrites
 from .visit import Visit
 from .watch import Progress, Watch, WatchState
 
@@ -33,8 +33,8 @@ log = logging.getLogger(__package__)
 class Stream:
     """Pings its node, and registers everything at the next one when this one has not been fresh for too long."""
 
-    def __init__(self, nodes: Nodes, backlog: Backlog) -> None:
-        self._backlog = backlog
+    def __init__(self, nodes: Nodes, own: OwnWrites) -> None:
+        self._own = own
         self._nodes = nodes
         self._closed = False
         self._opened_at = -math.inf
@@ -55,7 +55,7 @@ class Stream:
         if self._closed:
             raise StarlingError("The client is closed.")
         number = next(self._names)
-        state = WatchState(f"{name}#{number}" if name else number, query, moves, self._backlog.cause)
+        state = WatchState(f"{name}#{number}" if name else number, query, moves, self._own.cause)
         self._publish(state)
         return Watch(state, self._publish)
 
@@ -197,7 +197,7 @@ class Stream:
     def _on_progress(self, line: dict[str, Any]) -> bool:
         """Returns whether this node does as well as any could."""
         sent_at = -math.inf if line["stale"] else self._ping_times.get(line.get("pong", 0), -math.inf)
-        fresh_until = min(sent_at + FRESH_SECONDS, self._backlog.fresh_until(line["progress"], sent_at))
+        fresh_until = min(sent_at + FRESH_SECONDS, self._own.fresh_until(line["progress"], sent_at))
         self._progress = Progress(line["progress"], fresh_until, frozenset(line["except"]), line.get("staleBecause"))
         for state in self._watches.values():
             state.on_progress(self._progress)

@@ -10,9 +10,9 @@ from .calls import Call
 from .delivery import Delivery
 from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
-from .names import Wait
 from .nodes import Nodes
 from .order import object_of, requests, with_release_key
+from .own_writes import Wait
 
 LIVE_PATH = "/v1/write"
 # A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.

@@ -97,6 +97,7 @@ class WatchState:
     def on_progress(self, progress: Progress) -> None:
         if not self.answered:
             return
+        before = self.fresh_until
         if self.name in progress.lagging:
             self.fresh_until = -math.inf
             self._stale_because = self._stale_because or progress.stale_because
@@ -104,7 +105,7 @@ class WatchState:
             self._stale_because = progress.stale_because
             self.fresh_until = progress.fresh_until
             self._snapshot = max(self._snapshot, progress.snapshot)
-        if self._shown is None or self._shown.stale or self.fresh_until == -math.inf:
+        if self._shown is None or self._shown.stale or self.fresh_until < before:
             self.changed.set()
 
     def end(self, error: str | None) -> None:
