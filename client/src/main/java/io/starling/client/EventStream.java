@@ -13,6 +13,7 @@ import io.starling.client.internal.gateways.Calls;
 import io.starling.client.internal.gateways.Gateway;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.writes.OwnWrites;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -42,8 +43,12 @@ public final class EventStream implements AutoCloseable {
     /** The pace of the cluster's time while it catches up with the voters' clocks. */
     private static final double FASTEST_CLOCK = 1.05;
 
+    /** It may also run slow by that much. The rest lets an estimate that is too early catch up. */
+    private static final double MOST_TIME_PER_CLUSTER_TIME = 1.1;
+
     private final Loop loop;
     private final Calls calls;
+    private final OwnWrites own;
     private final String channel;
     private final long openedNanos;
     private final Set<Gateway> tried = new HashSet<>();
@@ -53,7 +58,8 @@ public final class EventStream implements AutoCloseable {
     private int failures;
     private @Nullable StarlingException failure;
 
-    EventStream(Loop loop, Calls calls, String channel, String after) {
+    EventStream(Loop loop, Calls calls, OwnWrites own, String channel, String after) {
+        this.own = own;
         this.loop = loop;
         this.calls = calls;
         this.channel = channel;
@@ -80,7 +86,8 @@ public final class EventStream implements AutoCloseable {
                 attempt.cancel();
                 tried.clear();
                 attempt = new Attempt();
-            } else if (news instanceof EventsFrame frame) {
+            } else if (news instanceof Timed timed) {
+                EventsFrame frame = judge(timed);
                 if (!frame.getCursor().equals(cursor)) {
                     cursor = frame.getCursor();
                     attempt.stillNanos = 0;
@@ -100,6 +107,12 @@ public final class EventStream implements AutoCloseable {
         return null;
     }
 
+    private EventsFrame judge(Timed timed) {
+        boolean isStale = own.now() - timed.leftNanos >= OwnWrites.LATE_NANOS
+                || own.spoil(timed.frame.getProgress(), timed.leftNanos);
+        return isStale ? timed.frame.toBuilder().setStale(true).build() : timed.frame;
+    }
+
     /** The place after the last frame. Store it with what was made of the events, and a new stream can go on from it. */
     public String cursor() {
         return cursor;
@@ -115,6 +128,9 @@ public final class EventStream implements AutoCloseable {
     /** The cluster's time at the call, or a little earlier. To a gateway, "now" is only when the request arrives. */
     private record Since(long time) {}
 
+    /** A frame, and when it left its gateway at the latest. It may have waited since, on the way or for the reader. */
+    private record Timed(EventsFrame frame, long leftNanos) {}
+
     /** One call to one gateway. */
     private final class Attempt extends ClientCall.Listener<EventsFrame> {
         /** Frames, and then a status that is worth another attempt, or an exception that is not. */
@@ -123,6 +139,7 @@ public final class EventStream implements AutoCloseable {
         /** For how long the reader has had nothing to read, since the cursor last moved or part of a frame came. */
         long stillNanos;
 
+        private @Nullable Timed last;
         private boolean foundNothing;
         private long lookedNanos;
         private final AtomicBoolean frameGrew = new AtomicBoolean();
@@ -185,8 +202,19 @@ public final class EventStream implements AutoCloseable {
         @Override
         public void onMessage(EventsFrame frame) {
             long passedMs = (long) Math.ceil(FASTEST_CLOCK * (double) (loop.now() - openedNanos) / Loop.MILLI);
-            news.add(frame.getTime() == 0 ? frame : new Since(frame.getTime() - passedMs));
+            news.add(frame.getTime() == 0 ? timed(frame) : new Since(frame.getTime() - passedMs));
             frameGrew.set(false);
+        }
+
+        /** No more time lies between two frames than their snapshots show, unless the gateway itself fell behind. */
+        private Timed timed(EventsFrame frame) {
+            long leftNanos = own.now();
+            if (last != null) {
+                double gapNanos = 1000 * MOST_TIME_PER_CLUSTER_TIME * (frame.getProgress() - last.frame.getProgress());
+                leftNanos = (long) Math.min((double) leftNanos, last.leftNanos + gapNanos);
+            }
+            last = new Timed(frame, leftNanos);
+            return last;
         }
 
         @Override

@@ -21,6 +21,7 @@ import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
 import io.starling.client.internal.writes.ClusterClock;
+import io.starling.client.internal.writes.OwnWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,9 +36,11 @@ public final class Fences {
     private final Loop loop;
     private final Calls calls;
     private final Settings settings;
+    private final OwnWrites own;
     private final ClusterClock clock = new ClusterClock();
 
-    Fences(Loop loop, Calls calls, Settings settings) {
+    Fences(Loop loop, Calls calls, Settings settings, OwnWrites own) {
+        this.own = own;
         this.loop = loop;
         this.calls = calls;
         this.settings = settings;
@@ -116,6 +119,10 @@ public final class Fences {
 
     /** Who is inside, in order of arrival. Fails with {@code NOT_FOUND} if there is no such fence. */
     public CompletableFuture<FenceMembers> members(String fence) {
+        return Judged.ask(own, () -> askForMembers(fence), own::judge);
+    }
+
+    private CompletableFuture<FenceMembers> askForMembers(String fence) {
         return calls.call(
                 StarlingGrpc.getMembersMethod(),
                 MembersRequest.newBuilder().setFence(fence).build(),
@@ -128,7 +135,7 @@ public final class Fences {
 
     /** Begins after a cursor, {@link EventStream#OLDEST} or {@link EventStream#NOW}. */
     public EventStream events(String channel, String after) {
-        return new EventStream(loop, calls, channel, after);
+        return new EventStream(loop, calls, own, channel, after);
     }
 
     /** Has the cluster keep a reader's place, and show in its status how far behind that is. */

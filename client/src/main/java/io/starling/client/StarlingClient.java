@@ -25,6 +25,7 @@ import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
 import io.starling.client.internal.watches.Watchers;
+import io.starling.client.internal.writes.OwnWrites;
 import io.starling.client.internal.writes.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 
 /**
  * A connection to a cluster. It finds the gateways, spreads work over them and goes round those that fail. One serves a
@@ -125,21 +125,7 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
     public CompletableFuture<Answer> query(Query query) {
-        return judged(ask(query), writer.own()::judge);
-    }
-
-    /** Unlike a dependent future, it fails with the cause itself, and passes a cancellation on. */
-    private static <T> CompletableFuture<T> judged(CompletableFuture<T> asked, UnaryOperator<T> judge) {
-        var judged = new CompletableFuture<T>();
-        var unused = asked.whenComplete((answer, failure) -> {
-            if (failure == null) {
-                judged.complete(judge.apply(answer));
-            } else {
-                judged.completeExceptionally(failure);
-            }
-        });
-        unused = judged.whenComplete((answer, failure) -> asked.cancel(false));
-        return judged;
+        return Judged.ask(writer.own(), () -> ask(query), writer.own()::judge);
     }
 
     private CompletableFuture<Answer> ask(Query query) {
@@ -164,9 +150,12 @@ public final class StarlingClient implements AutoCloseable {
      * Answers up to 10,000 queries at one snapshot, in their order. A bad one has an error in place of its answer.
      */
     public CompletableFuture<List<Answered>> queryAll(List<Query> queries) {
-        return judged(
-                QueryLists.ask(calls, queries),
-                all -> all.stream().map(writer.own()::judge).toList());
+        OwnWrites own = writer.own();
+        return Judged.ask(
+                own,
+                () -> QueryLists.ask(calls, queries),
+                (all, askedNanos) ->
+                        all.stream().map(one -> own.judge(one, askedNanos)).toList());
     }
 
     /** Looks up one object. The reply has none if it is absent. */
@@ -242,7 +231,7 @@ public final class StarlingClient implements AutoCloseable {
 
     /** The stored fences, and their events. */
     public Fences fences() {
-        return new Fences(callLoop, calls, settings);
+        return new Fences(callLoop, calls, settings, writer.own());
     }
 
     /** Makes, lists and deletes spaces. That needs an admin token without a space. */

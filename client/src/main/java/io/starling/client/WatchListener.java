@@ -15,7 +15,10 @@ public interface WatchListener {
      */
     void onResult(StandingQuery query, Changes changes);
 
-    /** The result has become stale, or fresh again. */
+    /**
+     * The result has become stale, or fresh again. A stale result is announced before {@link #onResult} gives it, even if it is
+     * the first. The query then still shows the earlier one.
+     */
     default void onStale(StandingQuery query, boolean stale) {}
 
     /** The cluster rejected the query or the token, or the query's road map was deleted. The query is closed. */

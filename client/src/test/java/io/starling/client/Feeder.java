@@ -28,6 +28,9 @@ final class Feeder {
 
     boolean allAreStale;
 
+    /** While set, a write is late, which only local pongs pass. */
+    boolean writeIsLate;
+
     /** How much newer the progress is on all but each gateway's first stream. */
     long leadOfLaterStreams;
 
@@ -50,6 +53,9 @@ final class Feeder {
                 frame.getProgressBuilder()
                         .setStale(allAreStale)
                         .setSnapshot(snapshot + (gateway.subscribers.indexOf(stream) == 0 ? 0 : leadOfLaterStreams));
+                if (writeIsLate) {
+                    frame.getProgressBuilder().setLocalPong(stream.pong).clearPong();
+                }
                 if (hostsAreLate) {
                     frame.getProgressBuilder()
                             .addAllExcept(servedOn(stream).numbers.values())

@@ -17,6 +17,7 @@ import io.grpc.stub.StreamObserver;
 import io.starling.api.CallHeaders;
 import io.starling.api.PackedResults;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.AnswerList;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.EventsFrame;
@@ -37,6 +38,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.QueryList;
 import io.starling.api.v1.Question;
 import io.starling.api.v1.Questions;
 import io.starling.api.v1.StarlingGrpc;
@@ -110,6 +112,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile UnaryOperator<Answered.Builder> onQuestion =
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
+    volatile Consumer<StreamObserver<AnswerList>> onQueryAll = parts -> {};
     volatile ByteString uploaded = ByteString.EMPTY;
     volatile Consumer<StreamObserver<FenceMembers>> onMembers = parts -> {};
     volatile BiConsumer<Subscriber, WatchOp> onWatchOp = (stream, op) -> {};
@@ -233,6 +236,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public StreamObserver<MapPiece> putMap(StreamObserver<MapInfo> replies) {
         return reader(replies, () -> {}, piece -> uploaded = uploaded.concat(piece.getContent()));
+    }
+
+    @Override
+    public void queryAll(QueryList request, StreamObserver<AnswerList> parts) {
+        onQueryAll.accept(parts);
     }
 
     @Override

@@ -52,6 +52,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     private boolean writeIsLate;
 
     private Runnable duringResult = () -> {};
+    private Runnable duringMark = () -> {};
     private long snapshot = 1000;
     private StarlingClient direct;
     private StandingQuery query;
@@ -142,6 +143,44 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void theMarkComesBeforeAStaleResultWhileTheQueryStillShowsTheLast() {
+        duringMark = () -> heard.add(ids() + " " + query.isStale());
+        streamOf(home)
+                .send(frame(snapshot + 5, Change.newBuilder().addLeft('a')).setStale(true));
+
+        expect("stale", "[a, b] true", "+[] ~[] -[a]");
+    }
+
+    @Test
+    void soItDoesBeforeTheFirstResultOfAnotherVersion() {
+        duringMark = () -> heard.add(ids() + " " + query.isStale());
+        query.replace(Queries.nearest(2.3, 48.9, 3).build());
+        pass(50);
+        streamOf(home).send(accepted(2, snapshot, reset("c")).setStale(true));
+
+        expect("stale", "[a, b] true", "+[c] ~[] -[a, b] first");
+    }
+
+    @Test
+    void andBeforeOneThatCameInParts() {
+        var part = frame(snapshot + 5, Change.newBuilder().addLeft('a'));
+        part.getResultsBuilder(0).setMore(true);
+        streamOf(home).send(part);
+        streamOf(home)
+                .send(frame(snapshot + 5, Change.newBuilder().addLeft('b')).setStale(true));
+
+        expect("stale", "+[] ~[] -[a, b]");
+    }
+
+    @Test
+    void andBeforeOneThatOnlyTheClockMakesStale() {
+        time.jump(600);
+        streamOf(home).send(frame(snapshot + 5, Change.newBuilder().addLeft('a')));
+
+        expect("stale", "+[] ~[] -[a]");
+    }
+
+    @Test
     void aResultThatOnlyTheClockMakesStaleIsLate() {
         time.advance(600);
         assertThat(query.staleBecause().map(StaleCause::getCause)).contains("late");
@@ -224,13 +263,8 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         assertThat(ids()).containsExactly("b", "c");
     }
 
-    /** Below level 7 the gateway may run 0.7.0, which refuses a watch with a field that it does not know. */
-    @ParameterizedTest
-    @CsvSource({"7, 700", "6, 0"})
-    void aNearestQueryTellsAnotherGatewayHowFarItHasLookedFromLevelSevenOn(int level, float meters) {
-        both.forEach(gateway ->
-                gateway.status = gateway.status.toBuilder().setLevel(level).build());
-        pass(1000);
+    @Test
+    void aNearestQueryTellsAnotherGatewayHowFarItHasLooked() {
         var change = Change.newBuilder()
                 .addMoved(member("a").clearId().setMeters(700))
                 .addMoved(member("b").clearId().setMeters(500));
@@ -242,7 +276,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         query.replace(Queries.nearest(2.3, 48.9, 3).build());
         pass(50);
 
-        assertThat(streamOf(spare).watches).extracting(Watch::getLastMeters).containsExactly(meters, 0f);
+        assertThat(streamOf(spare).watches).extracting(Watch::getLastMeters).containsExactly(700f, 0f);
     }
 
     @Test
@@ -310,7 +344,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     void aStaleFrameMarksTheResultUntilTheNextProgress() {
         streamOf(home)
                 .send(frame(snapshot + 5, Change.newBuilder().addLeft('a')).setStale(true));
-        expect("+[] ~[] -[a]", "stale");
+        expect("stale", "+[] ~[] -[a]");
         pass(50);
         expect("fresh");
     }
@@ -719,6 +753,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     @Override
     public void onStale(StandingQuery query, boolean stale) {
         heard.add(stale ? "stale" : "fresh");
+        duringMark.run();
     }
 
     @Override

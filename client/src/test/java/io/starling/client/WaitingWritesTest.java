@@ -148,6 +148,19 @@ class WaitingWritesTest extends TwoGateways {
     }
 
     @Test
+    void wordsThatGetNoAnswerAreNotRepeated() {
+        StarlingClient client = connect(options(first).pinned(true));
+        time.await(report(client, 1));
+        first.silent = true;
+        first.onWrite = (request, replies) -> {};
+        var unused = report(client, 2);
+        time.advance(900);
+
+        long sender = words.get(0).getSender();
+        assertThat(words).filteredOn(word -> word.getSender() != sender).hasSizeBetween(1, 9);
+    }
+
+    @Test
     void aWaitForTheClustersIdIsToldAndWithdrawn() {
         second.silent = true;
         var result = report(connect(options(first, second)), 1);

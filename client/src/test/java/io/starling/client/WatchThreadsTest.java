@@ -3,6 +3,7 @@ package io.starling.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,6 +78,28 @@ class WatchThreadsTest extends TwoGateways {
         feeder.leadOfLaterStreams = 1_000_000;
         pass(2000, true);
         assertThat(client.watchMetrics().get(1).queries()).isGreaterThan(20);
+    }
+
+    @Test
+    void aWarningThatComesWithTheQueriesEndsTheLocalPongsOfTheirNewThread() {
+        watch(140, options().concurrentListeners(true));
+        feeder.writeIsLate = true;
+        resultsPerMilli = 10;
+        while (feeder.starts() == 141) {
+            pass(ROUND_MILLIS, true);
+        }
+        pass(2 * ROUND_MILLIS, false);
+        time.advance(100);
+        assertThat(queries).noneMatch(StandingQuery::isStale);
+
+        for (var stream : first.subscribers) {
+            stream.send(WatchFrame.newBuilder()
+                    .setProgress(stream.progress(0).clearPong().setStaleBefore(1)));
+            time.advance(ROUND_MILLIS);
+        }
+
+        assertThat(first.subscribers).hasSize(2);
+        assertThat(queries).allMatch(StandingQuery::isStale);
     }
 
     @Test

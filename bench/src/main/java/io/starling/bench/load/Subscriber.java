@@ -142,6 +142,8 @@ final class Subscriber {
         /** The size of the newest result. Other threads may read an older one. */
         int size;
 
+        boolean toldStale;
+
         volatile ProbeLanes.@Nullable Lane lane;
 
         /** No probe cares for a result before this snapshot. So a late one costs the client's thread no more. */
@@ -160,8 +162,7 @@ final class Subscriber {
                 own = all.lanes.ofThisThread();
                 lane = own;
                 if (isFirst) {
-                    Subscriber.this.onStale(
-                            false); // From here on the library announces each change, starting from fresh.
+                    Subscriber.this.onStale(toldStale); // From here on the library announces each change.
                 }
             }
             if (snapshot >= awaited) {
@@ -184,6 +185,7 @@ final class Subscriber {
 
         @Override
         public void onStale(StandingQuery standing, boolean stale) {
+            toldStale = stale;
             Subscriber.this.onStale(stale);
         }
 

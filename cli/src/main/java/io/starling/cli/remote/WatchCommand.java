@@ -77,7 +77,7 @@ public final class WatchCommand implements Callable<Integer> {
 
         @Override
         public void onStale(StandingQuery query, boolean stale) {
-            if (stale != printedStale) {
+            if (stale != printedStale && query.version() > 0) {
                 print(query, null);
             }
         }

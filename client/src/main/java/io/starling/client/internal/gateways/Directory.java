@@ -79,7 +79,6 @@ public final class Directory {
     private long pollNanos = POLL_NANOS;
     private long polledNanos;
     private int polls;
-    private int level;
     private boolean closed;
 
     public Directory(Loop loop, Settings settings) {
@@ -114,11 +113,6 @@ public final class Directory {
     /** All that should hear of a wait, also those that should have no work. Any thread may ask. */
     public List<String> listeners() {
         return listeners;
-    }
-
-    /** The level in the cluster's last status, or 0. Every node knows it. */
-    public int level() {
-        return level;
     }
 
     /** Runs the work once the given addresses have had the time to say which cluster they are of. */
@@ -371,7 +365,6 @@ public final class Directory {
     }
 
     private void learn(ClusterStatus cluster) {
-        level = cluster.getLevel();
         pollNanos = POLL_NANOS + POLL_NANOS_PER_NODE * cluster.getNodesCount();
         servers.values().forEach(server -> server.advertised = false);
         for (NodeStatus node : cluster.getNodesList()) {

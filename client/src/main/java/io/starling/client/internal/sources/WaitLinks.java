@@ -42,7 +42,7 @@ public final class WaitLinks extends WordLinks {
         this.word = word;
     }
 
-    /** The end of a wait is told once. */
+    /** A link says no more of a wait until it has been answered. The end of a wait is told once, and at once. */
     public void tick(boolean waits) {
         long now = loop.now();
         if (waits) {
@@ -56,7 +56,8 @@ public final class WaitLinks extends WordLinks {
             close();
         }
         for (WordLink link : List.copyOf(links)) {
-            if (link.keepsToCluster() && (waits ? now - link.spokeNanos >= EVERY_NANOS : waiting)) {
+            if (link.keepsToCluster()
+                    && (waits ? link.isAnswered() && now - link.spokeNanos >= EVERY_NANOS : waiting)) {
                 link.speak();
             }
         }
@@ -88,6 +89,7 @@ public final class WaitLinks extends WordLinks {
             endReplaced();
             for (WordLink link : List.copyOf(links)) {
                 if (links.size() > mostLinks - RENEWED_LINKS
+                        && link.isAnswered()
                         && balancers.contains(link.gateway)
                         && linksTo(link.gateway) > 1) {
                     links.remove(link);

@@ -125,6 +125,10 @@ public abstract class WordLinks {
             send(Slices.of(word()));
         }
 
+        boolean isAnswered() {
+            return unanswered.isEmpty();
+        }
+
         long silentNanos() {
             return unanswered.isEmpty() ? 0 : loop.awakeNanosSince(unanswered.getFirst());
         }

@@ -35,8 +35,8 @@ final class Freshness {
 
     final Pongs pongs = new Pongs();
 
-    private long staleBefore;
-    private long warnedNanos = Pings.NEVER;
+    private volatile long staleBefore;
+    private volatile long warnedNanos = Pings.NEVER;
     private final LongSupplier ownFloor;
     private final LongSupplier voidPingAgeNanos;
 
@@ -49,17 +49,16 @@ final class Freshness {
         this.voidPingAgeNanos = voidPingAgeNanos;
     }
 
-    /**
-     * A pong may have passed a write while nobody heard its gateway. Any stream can bring the word that it has failed.
-     * Returns whether that is news.
-     */
-    boolean onStaleBefore(long snapshot, long nowNanos) {
-        boolean isNews = snapshot > staleBefore;
-        if (isNews) {
+    /** A pong may have passed a write while nobody heard its gateway. Any stream can bring the word that it has failed. */
+    void onStaleBefore(long snapshot, long nowNanos) {
+        if (snapshot > staleBefore) {
             staleBefore = snapshot;
             warnedNanos = nowNanos;
         }
-        return isNews;
+    }
+
+    long warnedNanos() {
+        return warnedNanos;
     }
 
     long staleBefore() {

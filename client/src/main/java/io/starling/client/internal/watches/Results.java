@@ -23,6 +23,9 @@ final class Results {
     private List<LazyChanges> untold = new ArrayList<>();
     private List<KeptQuery> toRecheck = new ArrayList<>();
 
+    /** Those whose listeners are to hear that they are stale, ahead of a result. */
+    private final List<KeptQuery> marked = new ArrayList<>();
+
     /** Queries that nothing feeds and that are still fresh, so that only the clock can turn them stale. */
     private List<KeptQuery> frozen = new ArrayList<>();
 
@@ -81,6 +84,46 @@ final class Results {
         return false;
     }
 
+    /**
+     * Takes a result that is about to be applied, and stale if its stream has marked it or it is older than the floor. Marks the
+     * query now, if so, for its listener to hear of that first. Returns whether there is something to {@link #tell}.
+     */
+    boolean markBefore(KeptQuery query, Frame frame, int index, boolean isMarked, long floor) {
+        boolean isShownAtOnce = !frame.more[index]
+                && (query.shown.fed || (query.registration.staged == null && frame.snapshot >= query.shown.exactAt));
+        long through = query.shown.fed ? Math.max(frame.snapshot, query.through()) : frame.snapshot;
+        return isShownAtOnce && (isMarked || through < floor) && mark(query);
+    }
+
+    /** The same for a staged result. */
+    void markBeforeStaged(KeptQuery query, long floor) {
+        Registration registration = query.registration;
+        long through = stagedThrough(query);
+        if (registration.staged != null
+                && through > 0
+                && (through < floor || registration.stream().coverage().isMarked(registration.number))) {
+            mark(query);
+        }
+    }
+
+    private boolean mark(KeptQuery query) {
+        if (query.shown.toldStale || query.shown.closed) {
+            return false;
+        }
+        query.marked = true;
+        turn(query, true);
+        marked.add(query);
+        return true;
+    }
+
+    /** The snapshot at which its staged result can be shown now, or 0. */
+    private static long stagedThrough(KeptQuery query) {
+        Registration registration = query.registration;
+        long through =
+                Math.max(registration.stagedAt, registration.stream().coverage().through(registration.number));
+        return registration.stagedAt == 0 || through < query.shown.exactAt ? 0 : through;
+    }
+
     /** Shows a staged result if its time has come. Returns false while it has to wait. */
     boolean offerStaged(KeptQuery query) {
         Registration registration = query.registration;
@@ -89,8 +132,8 @@ final class Results {
             return true;
         }
         Coverage coverage = registration.stream().coverage();
-        long through = Math.max(registration.stagedAt, coverage.through(registration.number));
-        if (registration.stagedAt == 0 || through < query.shown.exactAt) {
+        long through = stagedThrough(query);
+        if (through == 0) {
             query.marked |= coverage.isMarked(registration.number);
             watchClockFor(query);
             return false;
@@ -170,6 +213,10 @@ final class Results {
 
     /** @param mayBeFresh false if the untold results are sure to be stale, which spares a look at each one's query */
     void tell(boolean mayBeFresh) {
+        if (!marked.isEmpty()) {
+            workload.listen(() -> marked.forEach(Results::tellStaleness));
+            marked.clear();
+        }
         if (!untold.isEmpty()) {
             workload.listen(() -> tellResults(mayBeFresh));
             // A new one, since G1 makes a store into an old array far dearer.
@@ -248,11 +295,15 @@ final class Results {
         boolean turned = stale != query.shown.toldStale || query.shown.sawFresh;
         query.shown.sawFresh = false;
         if (turned && query.shownVersion > 0 && !query.shown.closed) {
-            query.shown.toldStale = stale;
-            if (query.shown.fed) {
-                query.registration.stream().onTold(query.registration.number, stale);
-            }
+            turn(query, stale);
             toTell.add(query);
+        }
+    }
+
+    private static void turn(KeptQuery query, boolean stale) {
+        query.shown.toldStale = stale;
+        if (query.shown.fed) {
+            query.registration.stream().onTold(query.registration.number, stale);
         }
     }
 

@@ -47,9 +47,6 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
 
     private static final int MOST_STREAMS_THROUGH_A_BALANCER = 8;
 
-    /** Below it a gateway may run 0.7.0, which refuses a field that it does not know. */
-    private static final int LEVEL_OF_NEW_FIELDS = 7;
-
     /** A query that moves is started again in the cluster, which can start some tens of thousands a second. */
     private static final long NANOS_PER_MOVE = 50_000;
 
@@ -180,14 +177,6 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
         return ownCause;
     }
 
-    @Override
-    public void onStaleBefore(long snapshot) {
-        long now = loop.now();
-        if (freshness.onStaleBefore(snapshot, now)) {
-            streams.forEach(stream -> stream.onWarning(now));
-        }
-    }
-
     /** Fails a query whose new definition must not be sent. */
     @Override
     public boolean rejects(KeptQuery standing, Query query) {
@@ -247,7 +236,7 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
         var held = Watch.newBuilder();
         if (query.askedArea) {
             held.setSince(query.shown.exactAt);
-        } else if (hasNewFields()) {
+        } else {
             held.setLastMeters((float) query.shown.farthestMeters());
         }
         return held.build();
@@ -345,11 +334,6 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
     @Override
     public void onFrame(long beganNanos) {
         workload.workedSince(beganNanos);
-    }
-
-    @Override
-    public boolean hasNewFields() {
-        return directory.level() >= LEVEL_OF_NEW_FIELDS;
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -68,6 +69,10 @@ public final class Writer implements WriteLinks.Listener {
     private final Semaphore memory;
     private final Prepacked.Pool prepacking = new Prepacked.Pool();
     private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+
+    /** The calls that have had to wait for memory, until they are taken in. Their callers are blocked, which bounds them. */
+    private final Queue<Submission> heldUp = new ConcurrentLinkedQueue<>();
+
     private final AtomicInteger inboxWrites = new AtomicInteger();
     private final AtomicBoolean intakeDue = new AtomicBoolean();
     private volatile boolean closing;
@@ -114,7 +119,7 @@ public final class Writer implements WriteLinks.Listener {
         this.maxBytes = settings.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
         this.dropped = new DroppedWrites(maxBytes, loop.now());
-        this.own = new OwnWrites(loop, settings.ownCause());
+        this.own = new OwnWrites(loop, settings.ownCause(), live ? this::oldestCallNanos : () -> Batch.NEVER);
     }
 
     public OwnWrites own() {
@@ -154,9 +159,23 @@ public final class Writer implements WriteLinks.Listener {
             }
             return;
         }
-        submission.release();
+        if (!live || closing || !loop.execute(() -> dropUnsent(submission))) {
+            submission.release();
+        }
         submission.results.setRefused(0, submission.size(), error(obstacle));
         submission.callback.accept(submission.results);
+    }
+
+    /** Results lack the writes of a call that could not wait, as they lack any others that were given up. */
+    private void dropUnsent(Submission submission) {
+        for (int index = 0; index < submission.size(); index++) {
+            if (submission.length(index) <= Batch.MAX_BYTES && !submission.garbled.get(index)) {
+                dropped.add(submission, index, index + 1, false, submission.submittedNanos, loop.now());
+            }
+        }
+        submission.release();
+        own.onCall(submission.submittedNanos);
+        takeIn();
     }
 
     /** Waits until every write has its outcome, which the retry time bounds. A callback cannot wait, so it does not. */
@@ -179,7 +198,7 @@ public final class Writer implements WriteLinks.Listener {
     private @Nullable String reserve(Submission submission) {
         try {
             if (!NettyLoop.isClientThread()) {
-                memory.acquire(cost(submission));
+                awaitMemory(submission);
             } else if (!memory.tryAcquire(cost(submission))) {
                 return "Writes without an outcome fill maxPendingBytes (" + maxBytes + "), and a callback cannot wait";
             }
@@ -188,10 +207,33 @@ public final class Writer implements WriteLinks.Listener {
             return "The thread was interrupted before the write was sent";
         }
         if (closing) {
+            heldUp.remove(submission);
             memory.release(cost(submission));
             return "The client is closed";
         }
         return null;
+    }
+
+    private void awaitMemory(Submission submission) throws InterruptedException {
+        // Unlike the form without a time, it overtakes no caller who waits.
+        if (!memory.tryAcquire(cost(submission), 0, TimeUnit.NANOSECONDS)) {
+            heldUp.add(submission);
+            try {
+                memory.acquire(cost(submission));
+            } catch (InterruptedException e) {
+                heldUp.remove(submission);
+                throw e;
+            }
+        }
+    }
+
+    /** Of the calls that the loop has not taken in. Any thread may ask. */
+    private long oldestCallNanos() {
+        return Math.min(calledNanos(heldUp.peek()), calledNanos(inbox.peek()));
+    }
+
+    private static long calledNanos(@Nullable Submission submission) {
+        return submission == null ? Batch.NEVER : submission.submittedNanos;
     }
 
     private int cost(Submission submission) {
@@ -217,7 +259,10 @@ public final class Writer implements WriteLinks.Listener {
         }
         int left = closed ? Integer.MAX_VALUE : behindInbox ? 0 : WRITES_PER_TURN;
         for (int count = inbox.size(); count > 0 && left > 0; count--) {
-            Submission submission = inbox.remove();
+            Submission submission = inbox.element();
+            own.onCall(live ? submission.submittedNanos : Batch.NEVER);
+            inbox.remove();
+            heldUp.remove(submission);
             left -= submission.size();
             names.onWrites(submission.size());
             if (submission.prepacked != null) {
@@ -337,10 +382,7 @@ public final class Writer implements WriteLinks.Listener {
 
     /** When the oldest write that has neither an outcome nor a name was first tried, whatever it waits for, or never. */
     private long oldestTriedNanos(long now) {
-        Submission next = inbox.peek();
-        return openBatches()
-                .mapToLong(batch -> names.triedNanos(batch, now))
-                .reduce(next == null ? Batch.NEVER : next.submittedNanos, Math::min);
+        return openBatches().mapToLong(batch -> names.triedNanos(batch, now)).reduce(oldestCallNanos(), Math::min);
     }
 
     /** With the writes that wait for them, unless those are excused. */
@@ -433,7 +475,7 @@ public final class Writer implements WriteLinks.Listener {
         retry.laterMayFit = reply.getLaterMayFit();
         long triedNanos = batch.triedNanos(loop.now());
         onSettled(batch, Collections.max(reply.getSnapshotsList()), loop.now());
-        if (retry.findsNoRoom && wouldCrowdOut(reply)) {
+        if (retry.findsNoRoom && wouldCrowdOut()) {
             retry.notBeforeNanos += retryNanos;
         }
         WriteDetail failure = error(reply.getReason());
@@ -446,6 +488,9 @@ public final class Writer implements WriteLinks.Listener {
                 if (details < reply.getDetailsCount()
                         && reply.getDetails(details).getIndex() == position) {
                     detail = reply.getDetails(details++);
+                }
+                if (retry.findsNoRoom && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
+                    run.submission.results.markNoRoom(index, reply.getReason());
                 }
                 switch (outcome) {
                     case REFUSED -> fail(run.submission, index, triedNanos, retry, failure);
@@ -511,12 +556,9 @@ public final class Writer implements WriteLinks.Listener {
         }
     }
 
-    /** A few writes that the cluster has no memory for would keep their whole calls pending, and block all others. */
-    private boolean wouldCrowdOut(WriteReply reply) {
-        return live
-                && !stopsAtFailure
-                && memory.availablePermits() < maxBytes / 2
-                && reply.getOutcomesList().contains(Outcome.APPLIED);
+    /** Writes that the cluster has no room for would keep their whole calls pending, and block all others. */
+    private boolean wouldCrowdOut() {
+        return live && !stopsAtFailure && memory.availablePermits() < maxBytes / 2;
     }
 
     private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {
