@@ -26,7 +26,8 @@ class Run:
         self.starling._nodes.request = self.request
         self.starling._stream._run = self.starling._backlog._keep_telling = mock.AsyncMock()
 
-    async def request(self, path, *_, **__):
+    async def request(self, path, body, attempt, *_, **__):
+        attempt.on_leaving()
         return json.dumps(await (self.outcome if path.startswith("/v1/write") else self.answer)).encode() + b"\n"
 
     async def verdicts(self):

@@ -76,15 +76,14 @@ export class Starling {
   }
 
   async query(query: Query): Promise<Result> {
-    const askedAt = performance.now();
-    return this.#toResult((await this.#read<SentResult>('/v1/query', query))!, askedAt);
+    const [reply, askedAt] = await this.#ask('/v1/query', JSON.stringify(query));
+    return this.#toResult(parseBytes(reply!), askedAt);
   }
 
   /** Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place. */
   async queryAll(queries: readonly Query[]): Promise<(Result | StarlingError)[]> {
     if (queries.length === 0) return [];
-    const askedAt = performance.now();
-    const reply = await this.#fetch('/v1/queries', queries.map((query) => JSON.stringify(query)).join('\n'));
+    const [reply, askedAt] = await this.#ask('/v1/queries', queries.map((query) => JSON.stringify(query)).join('\n'));
     const answers = parseLines<SentResult | { error: string }>(reply!.toString());
     return answers.map((answer) =>
       'error' in answer ? new StarlingError(answer.error) : this.#toResult(answer, askedAt),
@@ -127,9 +126,8 @@ export class Starling {
 
   /** Who is inside, in order of arrival and each with `entered`. Undefined if there is no such fence. */
   async members(fence: string): Promise<Result | undefined> {
-    const askedAt = performance.now();
-    const answer = await this.#read<SentResult>(`/v1/fences/${encodeURIComponent(fence)}/members`);
-    return answer && this.#toResult(answer, askedAt);
+    const [reply, askedAt] = await this.#ask(`/v1/fences/${encodeURIComponent(fence)}/members`);
+    return reply && this.#toResult(parseBytes(reply), askedAt);
   }
 
   /** For `for await`. It begins after a cursor, at 'now', or else with the oldest event that is kept. */
@@ -183,10 +181,15 @@ export class Starling {
   }
 
   async #fetch(path: string, body?: string, method?: string): Promise<Buffer | undefined> {
+    return (await this.#ask(path, body, method))[0];
+  }
+
+  /** Also returns when the attempt left that was answered. */
+  async #ask(path: string, body?: string, method?: string): Promise<[Buffer | undefined, number]> {
     let cause: Unanswered | undefined;
     for await (const attempt of this.#nodes.attempts()) {
       try {
-        return await this.#nodes.request(path, body, attempt, method);
+        return [await this.#nodes.request(path, body, attempt, method), attempt.askedAt!];
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
         if (!cause || !(failure instanceof Unsent)) cause = failure;

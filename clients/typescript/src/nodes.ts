@@ -26,6 +26,8 @@ export interface Attempt {
   validMs: number;
   /** Where it was sent. */
   visit?: Visit;
+  /** When it left, if it has been answered. */
+  askedAt?: number;
 }
 
 /** A balancer counts as a node. */
@@ -146,6 +148,7 @@ export class Nodes {
   ): Promise<Buffer | undefined> {
     const visit = (attempt.visit = await this.route.visit());
     const reply = await this.#exchange(visit, path, body, attempt, ticket, method);
+    attempt.askedAt = reply.askedAt;
     ticket.creditMs = Number(reply.headers['starling-credit']) || 0;
     this.route.onReply(visit.address, reply);
     const { status, headers, bytes } = reply;

@@ -78,15 +78,19 @@ export class OwnWrites {
     }
   }
 
-  /** From then on, this snapshot may lack a write that is late. Takes when its question or ping left. */
-  freshUntil(snapshot: number, askedAt = Infinity): number {
+  /** From then on, this snapshot may lack anybody's write that is late. Takes when its question or ping left. */
+  freshUntil(snapshot: number, askedAt: number): number {
+    return Math.min(askedAt + FRESH_MS, this.#lacksOwnFrom(snapshot, askedAt));
+  }
+
+  #lacksOwnFrom(snapshot: number, askedAt: number): number {
     if (performance.now() < this.#unsureUntil) return -Infinity;
     return Math.min(this.since + FRESH_MS, this.#snapshots.passesAt(snapshot), this.#askingTimes.passesAt(askedAt));
   }
 
   /** Why this snapshot is stale, if it is. Takes what the node has said. */
   cause(snapshot: number, given: StaleCause | undefined, askedAt = Infinity): StaleCause {
-    if (given || performance.now() < this.freshUntil(snapshot, askedAt)) return given ?? { cause: 'late' };
+    if (given || performance.now() < this.#lacksOwnFrom(snapshot, askedAt)) return given ?? { cause: 'late' };
     return this.#sender ? { cause: 'write', sender: this.#sender } : { cause: 'write' };
   }
 

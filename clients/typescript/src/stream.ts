@@ -210,7 +210,7 @@ export class Stream {
   /** Returns whether this node does as well as any could. */
   #onProgress(line: ProgressLine): boolean {
     const sentAt = line.stale ? -Infinity : (this.#pingTimes.get(line.pong ?? 0) ?? -Infinity);
-    const freshUntil = Math.min(sentAt + FRESH_MS, this.#own.freshUntil(line.progress, sentAt));
+    const freshUntil = this.#own.freshUntil(line.progress, sentAt);
     this.#progress = {
       snapshot: line.progress,
       freshUntil,

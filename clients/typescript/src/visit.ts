@@ -10,7 +10,7 @@ export interface Reply {
   status: number;
   headers: IncomingHttpHeaders;
   bytes: Buffer;
-  /** When the request left and the headers came, on the clock of `performance.now()`. */
+  /** When the request left, after any time to connect, and when the headers came, on the clock of `performance.now()`. */
   askedAt: number;
   heardAt: number;
 }
@@ -46,9 +46,13 @@ export class Visit {
     onPart = (): unknown => undefined,
     method: string = body === undefined ? 'GET' : 'POST',
   ): Promise<Reply> {
-    const askedAt = performance.now();
+    let askedAt = performance.now();
     const request = this.#protocol.request(this.address.url + path, { method, signal, headers, agent: this.#agent });
     request.on('error', () => {}); // One that matters also ends the wait for the reply, or its reading.
+    request.once('socket', (socket) => {
+      if (socket.connecting)
+        socket.once('encrypted' in socket ? 'secureConnect' : 'connect', () => (askedAt = performance.now()));
+    });
     this.#open++;
     try {
       const [reply] = (await once(request.end(body), 'response', { signal })) as [IncomingMessage];

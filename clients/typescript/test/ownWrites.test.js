@@ -36,12 +36,13 @@ async function verdictsOf(row, context) {
   context.mock.method(globalThis, 'clearInterval', () => {});
   let names = 0;
   context.mock.method(Visit.prototype, 'exchange', async (path) => {
+    const askedAt = now;
     let body = {};
     if (path.startsWith('/v1/write')) body = await outcome.passed;
     else if (path.startsWith('/v1/waiting/writes')) body = names++ ? {} : await name.passed;
     else if (/^.v1.(quer|fences)/.test(path)) body = await answer.passed;
     const bytes = Buffer.from(`${JSON.stringify(body)}\n`);
-    return { status: 200, headers: { 'starling-cluster': 'c' }, bytes, askedAt: now, heardAt: now };
+    return { status: 200, headers: { 'starling-cluster': 'c' }, bytes, askedAt, heardAt: now };
   });
   const server = new WebSocketServer({ host: '127.0.0.1', port: 0 });
   await once(server, 'listening');

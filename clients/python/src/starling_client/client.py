@@ -85,14 +85,14 @@ class Starling:
 
     @copies_arguments
     async def query(self, query: Query) -> Result:
-        asked_at = time.monotonic()
-        return self._to_result(await self._read("/v1/query", json.dumps(query).encode()), asked_at)
+        reply, asked_at = await self._ask("/v1/query", json.dumps(query).encode())
+        return self._to_result(json.loads(reply or b""), asked_at)
 
     @copies_arguments
     async def query_all(self, queries: Iterable[Query]) -> list[Result | StarlingError]:
         """Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place."""
-        lines, asked_at = [json.dumps(query) for query in queries], time.monotonic()
-        reply = await self._fetch("/v1/queries", "\n".join(lines).encode()) if lines else None
+        lines = [json.dumps(query) for query in queries]
+        reply, asked_at = await self._ask("/v1/queries", "\n".join(lines).encode()) if lines else (None, 0)
         return [StarlingError(answer["error"]) if "error" in answer else self._to_result(answer, asked_at)
                 for answer in map(json.loads, (reply or b"").splitlines())]
 
@@ -124,9 +124,8 @@ class Starling:
 
     async def members(self, fence: str) -> Result | None:
         """Who is inside, in order of arrival and each with `entered`. None if there is no such fence."""
-        asked_at = time.monotonic()
-        answer = await self._read(f"/v1/fences/{quote(fence, safe='')}/members", None)
-        return None if answer is None else self._to_result(answer, asked_at)
+        reply, asked_at = await self._ask(f"/v1/fences/{quote(fence, safe='')}/members", None)
+        return None if reply is None else self._to_result(json.loads(reply), asked_at)
 
     def events(self, channel: str, after: str | None = None) -> Events:
         """For `async for`. It begins after a cursor, at "now", or else with the oldest event that is kept."""
@@ -166,10 +165,14 @@ class Starling:
         return None if reply is None else json.loads(reply)
 
     async def _fetch(self, path: str, body: bytes | None, method: str = "") -> bytes | None:
+        return (await self._ask(path, body, method))[0]
+
+    async def _ask(self, path: str, body: bytes | None, method: str = "") -> tuple[bytes | None, float]:
+        """Also returns when the attempt left that was answered."""
         cause = None
         async for attempt in self._nodes.attempts():
             try:
-                return await self._nodes.request(path, body, attempt, method)
+                return await self._nodes.request(path, body, attempt, method), attempt.left_at
             except Unanswered as failure:
                 cause = cause if cause and isinstance(failure, Unsent) else failure
         raise StarlingError(f"No node answered. The last was {cause}") from cause

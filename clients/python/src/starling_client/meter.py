@@ -1,4 +1,4 @@
-"""Counts the bytes of a WebSocket as they come. aiohttp tells only of whole messages."""
+"""Tells what aiohttp does not: when a request has its connection, and how many bytes of a WebSocket have come."""
 import asyncio
 from typing import Any
 
@@ -6,12 +6,17 @@ import aiohttp
 
 
 class Meter:
-    """Give its `tracing` to a session."""
+    """Give its `tracing` to a session. A request's `trace_request_ctx` may have a function `on_connected`."""
 
     def __init__(self) -> None:
         self.bytes = 0
         self.tracing = aiohttp.TraceConfig()
+        self.tracing.on_connection_create_end.append(self._on_connected)
         self.tracing.on_request_end.append(self._on_reply)
+
+    async def _on_connected(self, _: object, context: Any, __: object) -> None:
+        if context.trace_request_ctx:
+            context.trace_request_ctx["on_connected"]()
 
     async def _on_reply(self, _: object, __: object, ended: aiohttp.TraceRequestEndParams) -> None:
         connection = ended.response.connection

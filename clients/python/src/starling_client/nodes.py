@@ -40,6 +40,11 @@ class Attempt:
     """Where it was sent."""
     deadline: float = -math.inf
     """After this, on the monotonic clock, no node takes its writes."""
+    left_at: float = -math.inf
+    """It left no earlier. The time to connect does not make its answer any older."""
+
+    def on_leaving(self) -> None:
+        self.left_at = time.monotonic()
 
 
 class Nodes:
@@ -123,6 +128,7 @@ class Nodes:
                         ticket: Ticket) -> bytes | None:
         visit = attempt.visit = await self.route.visit()
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
+        attempt.on_leaving()
         headers = identity.headers | {"Starling-Dialed": address.dialed}
         if method == "POST" and path.startswith(("/v1/write", "/v1/fences")):
             attempt.deadline = asked_at + attempt.valid_seconds
@@ -130,7 +136,8 @@ class Nodes:
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(
-                        method, URL(address.url + path, encoded=True), data=body, headers=headers) as reply:
+                        method, URL(address.url + path, encoded=True), data=body, headers=headers,
+                        trace_request_ctx={"on_connected": attempt.on_leaving}) as reply:
                     self.route.on_reply(address, reply.headers, asked_at)
                     ticket.on_reply(reply.headers)
                     parts = []

@@ -91,7 +91,10 @@ class OwnWrites:
                 self.remove(wait)  # The node counts it from now on.
 
     def fresh_until(self, snapshot: int, asked_at: float = math.inf) -> float:
-        """From then on, this snapshot may lack a write that is late. Takes when its question or ping left."""
+        """From then on, this snapshot may lack anybody's write that is late. Takes when its question or ping left."""
+        return min(asked_at + FRESH_SECONDS, self._lacks_own_from(snapshot, asked_at))
+
+    def _lacks_own_from(self, snapshot: int, asked_at: float) -> float:
         if time.monotonic() < self._unsure_until:
             return -math.inf
         return min(self.since() + FRESH_SECONDS, self._snapshots.passes_at(snapshot),
@@ -99,7 +102,7 @@ class OwnWrites:
 
     def cause(self, snapshot: int, given: StaleCause | None, asked_at: float = math.inf) -> StaleCause:
         """Why this snapshot is stale, if it is. Takes what the node has said."""
-        if given is None and time.monotonic() >= self.fresh_until(snapshot, asked_at):
+        if given is None and time.monotonic() >= self._lacks_own_from(snapshot, asked_at):
             return {"cause": "write", "sender": self._sender} if self._sender else {"cause": "write"}
         return given or {"cause": "late"}
 

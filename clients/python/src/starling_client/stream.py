@@ -197,7 +197,7 @@ class Stream:
     def _on_progress(self, line: dict[str, Any]) -> bool:
         """Returns whether this node does as well as any could."""
         sent_at = -math.inf if line["stale"] else self._ping_times.get(line.get("pong", 0), -math.inf)
-        fresh_until = min(sent_at + FRESH_SECONDS, self._own.fresh_until(line["progress"], sent_at))
+        fresh_until = self._own.fresh_until(line["progress"], sent_at)
         self._progress = Progress(line["progress"], fresh_until, frozenset(line["except"]), line.get("staleBecause"))
         for state in self._watches.values():
             state.on_progress(self._progress)

@@ -87,7 +87,7 @@ public final class EventStream implements AutoCloseable {
                 tried.clear();
                 attempt = new Attempt();
             } else if (news instanceof Timed timed) {
-                EventsFrame frame = judge(timed);
+                EventsFrame frame = own.judge(timed.frame, loop.now() - timed.leftNanos);
                 if (!frame.getCursor().equals(cursor)) {
                     cursor = frame.getCursor();
                     attempt.stillNanos = 0;
@@ -105,12 +105,6 @@ public final class EventStream implements AutoCloseable {
             }
         } while (loop.now() < untilNanos);
         return null;
-    }
-
-    private EventsFrame judge(Timed timed) {
-        boolean isStale = own.now() - timed.leftNanos >= OwnWrites.LATE_NANOS
-                || own.spoil(timed.frame.getProgress(), timed.leftNanos);
-        return isStale ? timed.frame.toBuilder().setStale(true).build() : timed.frame;
     }
 
     /** The place after the last frame. Store it with what was made of the events, and a new stream can go on from it. */
@@ -208,7 +202,7 @@ public final class EventStream implements AutoCloseable {
 
         /** No more time lies between two frames than their snapshots show, unless the gateway itself fell behind. */
         private Timed timed(EventsFrame frame) {
-            long leftNanos = own.now();
+            long leftNanos = loop.now();
             if (last != null) {
                 double gapNanos = 1000 * MOST_TIME_PER_CLUSTER_TIME * (frame.getProgress() - last.frame.getProgress());
                 leftNanos = (long) Math.min((double) leftNanos, last.leftNanos + gapNanos);

@@ -119,10 +119,6 @@ public final class Fences {
 
     /** Who is inside, in order of arrival. Fails with {@code NOT_FOUND} if there is no such fence. */
     public CompletableFuture<FenceMembers> members(String fence) {
-        return Judged.ask(own, () -> askForMembers(fence), own::judge);
-    }
-
-    private CompletableFuture<FenceMembers> askForMembers(String fence) {
         return calls.call(
                 StarlingGrpc.getMembersMethod(),
                 MembersRequest.newBuilder().setFence(fence).build(),
@@ -130,7 +126,8 @@ public final class Fences {
                     var whole = FenceMembers.newBuilder();
                     parts.forEach(whole::mergeFrom);
                     return whole.build();
-                });
+                },
+                own::judge);
     }
 
     /** Begins after a cursor, {@link EventStream#OLDEST} or {@link EventStream#NOW}. */

@@ -25,7 +25,6 @@ import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
 import io.starling.client.internal.watches.Watchers;
-import io.starling.client.internal.writes.OwnWrites;
 import io.starling.client.internal.writes.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,39 +122,32 @@ public final class StarlingClient implements AutoCloseable {
         writer.submit(writes.submit(whenSettled, writer.now()));
     }
 
-    /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
+    /** Answers a query once, from a snapshot with every write that was acknowledged before this call. An answer that took over 500 ms to come is stale. */
     public CompletableFuture<Answer> query(Query query) {
-        return Judged.ask(writer.own(), () -> ask(query), writer.own()::judge);
-    }
-
-    private CompletableFuture<Answer> ask(Query query) {
         String fault = Inputs.faultOf(query);
         if (fault != null) {
             return CompletableFuture.failedFuture(Failure.invalid(fault));
         }
         if (AskLink.takes(query)) {
-            return calls.ask(query);
+            return calls.ask(query, writer.own()::judge);
         }
-        return calls.call(StarlingGrpc.getQueryMethod(), query, parts -> {
-            if (parts.size() == 1) {
-                return parts.get(0);
-            }
-            var whole = Answer.newBuilder();
-            parts.forEach(whole::mergeFrom);
-            return whole.build();
-        });
+        return calls.call(StarlingGrpc.getQueryMethod(), query, StarlingClient::join, writer.own()::judge);
+    }
+
+    private static Answer join(List<Answer> parts) {
+        if (parts.size() == 1) {
+            return parts.get(0);
+        }
+        var whole = Answer.newBuilder();
+        parts.forEach(whole::mergeFrom);
+        return whole.build();
     }
 
     /**
      * Answers up to 10,000 queries at one snapshot, in their order. A bad one has an error in place of its answer.
      */
     public CompletableFuture<List<Answered>> queryAll(List<Query> queries) {
-        OwnWrites own = writer.own();
-        return Judged.ask(
-                own,
-                () -> QueryLists.ask(calls, queries),
-                (all, askedNanos) ->
-                        all.stream().map(one -> own.judge(one, askedNanos)).toList());
+        return QueryLists.ask(calls, queries, writer.own()::judge);
     }
 
     /** Looks up one object. The reply has none if it is absent. */

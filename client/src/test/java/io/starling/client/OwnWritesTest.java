@@ -32,9 +32,7 @@ class OwnWritesTest extends TwoGateways {
     private static final Query QUERY = Queries.nearest(13, 52, 1).build();
     private static final Write CAR = Writes.update("car", 1, 13, 52).build();
 
-    /** Snapshots are times in microseconds. The first is that of the stream's first frame, a second before the write. */
-    private static final long FIRST = 1;
-
+    /** Snapshots are times in microseconds. */
     private static final long OF_THE_CALL = 1_000_000;
 
     private record Held(WriteRequest request, StreamObserver<WriteReply> replies) {
@@ -86,13 +84,13 @@ class OwnWritesTest extends TwoGateways {
         StandingQuery watch = client.watch("rider", QUERY, (query, changes) -> {});
         EventStream events = client.fences().events("tolls", EventStream.OLDEST);
         time.advance(100);
-        readers.get(0).onNext(EventsFrame.newBuilder().setProgress(FIRST).build());
-        time.settle();
-        assertThat(events.next(Duration.ZERO)).isNotNull();
         for (int round = 0; round < 20; round++) {
             time.advance(50);
             feeder.round(false);
         }
+        readers.get(0).onNext(EventsFrame.newBuilder().setProgress(OF_THE_CALL).build());
+        time.settle();
+        assertThat(events.next(Duration.ZERO)).isNotNull();
         long snapshot = OF_THE_CALL + 1000L * asked;
         var unused = client.write(CAR);
 

@@ -54,6 +54,11 @@ public final class Calls {
         Runnable send(Gateway gateway, long timeoutNanos, ClientCall.Listener<A> listener);
     }
 
+    /** Has the last word on an answer, given how long ago the attempt left that has brought it. */
+    public interface Judge<R> {
+        R judge(R answer, long ageNanos);
+    }
+
     private enum Kind {
         USUAL,
 
@@ -99,6 +104,12 @@ public final class Calls {
         return submit(new Call<>(sender(method, request, gateway -> loop.headers()), Kind.USUAL, assemble));
     }
 
+    /** The same for an answer that says whether it is fresh. */
+    public <Q, A, R> CompletableFuture<R> call(
+            MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble, Judge<R> judge) {
+        return submit(new Call<>(sender(method, request, gateway -> loop.headers()), Kind.USUAL, assemble, judge));
+    }
+
     /** A reply, and whether the request was sent more than once. Another attempt may then have applied. */
     public record Replied<A>(A reply, boolean wasRepeated) {}
 
@@ -142,12 +153,12 @@ public final class Calls {
     }
 
     /** The same for a query that an {@link AskLink} takes. */
-    public CompletableFuture<Answer> ask(Query query) {
+    public CompletableFuture<Answer> ask(Query query, Judge<Answer> judge) {
         Sender<Answer> sender = (gateway, timeoutNanos, listener) -> {
             gateway.ask(query, listener);
             return () -> {};
         };
-        Call<Answer, Answer> call = new Call<>(sender, Kind.SMALL, parts -> parts.get(0));
+        Call<Answer, Answer> call = new Call<>(sender, Kind.SMALL, parts -> parts.get(0), judge);
         if (!questions.add(call)) {
             call.result.completeExceptionally(Failure.closed());
         }
@@ -225,6 +236,7 @@ public final class Calls {
         private final boolean small;
         private final boolean needsCluster;
         private final Function<List<A>, R> assemble;
+        private final Judge<R> judge;
         private final long deadlineNanos = loop.now() + settings.timeout.toNanos();
         private final Map<Gateway, Runnable> attempts = new LinkedHashMap<>();
         private final Set<Gateway> tried = new HashSet<>();
@@ -239,6 +251,11 @@ public final class Calls {
         private @Nullable Failure lastFailure;
 
         Call(Sender<A> sender, Kind kind, Function<List<A>, R> assemble) {
+            this(sender, kind, assemble, (answer, ageNanos) -> answer);
+        }
+
+        Call(Sender<A> sender, Kind kind, Function<List<A>, R> assemble, Judge<R> judge) {
+            this.judge = judge;
             this.small = kind == Kind.SMALL;
             this.needsCluster = kind != Kind.NEEDS_NO_CLUSTER;
             this.sender = sender;
@@ -282,7 +299,7 @@ public final class Calls {
                 directory.probation.impose(gateway.address);
             }
             if (loop.now() >= deadlineNanos) {
-                onAttemptEnded(gateway, Status.DEADLINE_EXCEEDED, List.of());
+                onFailure(gateway, Status.DEADLINE_EXCEEDED);
             } else if (attempts.size() < MAX_ATTEMPTS_AT_ONCE && hasWaitedEnoughFor(gateway, lagNanos)) {
                 Gateway other = directory.next(attempts.keySet());
                 if (other != null && spendRepeat()) {
@@ -326,8 +343,10 @@ public final class Calls {
                     if (!isStranded) {
                         attempts.remove(gateway);
                     }
-                    if (open.contains(Call.this) && (!isStranded || (status.isOk() && !parts.isEmpty()))) {
-                        onAttemptEnded(gateway, status, parts);
+                    if (open.contains(Call.this) && status.isOk() && !parts.isEmpty()) {
+                        onAnswer(parts, askedNanos);
+                    } else if (open.contains(Call.this) && !isStranded) {
+                        onFailure(gateway, status);
                     }
                 }
             };
@@ -335,12 +354,13 @@ public final class Calls {
             connection = gateway.connection();
         }
 
-        private void onAttemptEnded(Gateway gateway, Status status, List<A> parts) {
-            if (status.isOk() && !parts.isEmpty()) {
-                finish();
-                var unused = result.completeAsync(() -> assemble.apply(parts), settings.executor);
-                return;
-            }
+        private void onAnswer(List<A> parts, long askedNanos) {
+            finish();
+            var unused = result.completeAsync(
+                    () -> judge.judge(assemble.apply(parts), loop.now() - askedNanos), settings.executor);
+        }
+
+        private void onFailure(Gateway gateway, Status status) {
             var failure = new Failure(gateway.address, status).orIfMoreTelling(lastFailure);
             boolean onlyHere = Failure.isDenial(status) && !directory.isDeniedByAll(status);
             if (!isWorthRetrying(status) && !onlyHere) {

@@ -15,9 +15,10 @@ import java.util.concurrent.CompletableFuture;
 public final class QueryLists {
     private QueryLists() {}
 
-    public static CompletableFuture<List<Answered>> ask(Calls calls, List<Query> queries) {
+    public static CompletableFuture<List<Answered>> ask(
+            Calls calls, List<Query> queries, Calls.Judge<List<Answered>> judge) {
         var request = QueryList.newBuilder().addAllQueries(queries).build();
-        return calls.call(StarlingGrpc.getQueryAllMethod(), request, parts -> join(request, parts));
+        return calls.call(StarlingGrpc.getQueryAllMethod(), request, parts -> join(request, parts), judge);
     }
 
     private static List<Answered> join(QueryList request, List<AnswerList> lists) {

@@ -2,9 +2,11 @@ package io.starling.client.internal.writes;
 
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
+import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.StaleCause;
 import io.starling.client.internal.transport.Loop;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -16,7 +18,10 @@ import java.util.function.LongSupplier;
  */
 public final class OwnWrites {
     /** The promised 500 ms less one tick, so that listeners too have heard by then. */
-    public static final long LATE_NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
+    private static final long LATE_NANOS = 500 * Loop.MILLI - Loop.TICK_NANOS;
+
+    private static final StaleCause LATE =
+            StaleCause.newBuilder().setCause("late").build();
 
     private final Loop loop;
     private final StaleCause cause;
@@ -44,42 +49,53 @@ public final class OwnWrites {
         if (Math.min(oldestCallNanos.getAsLong(), oldestNanos) <= now - LATE_NANOS || now < unsureUntilNanos) {
             return Long.MAX_VALUE;
         }
-        return valueAt(needed, now, 0);
+        return valueAt(needed, now);
     }
 
     /** The pong of a ping of this age may have passed a late write that a node has since taken over. Ask after {@link #floor}. */
     public long voidPingAgeNanos() {
         long now = loop.now();
-        long earliest = valueAt(earliestPings, now, 0);
+        long earliest = valueAt(earliestPings, now);
         return earliest == 0 ? Long.MAX_VALUE : now - earliest;
     }
 
-    /** The clock on which questions are timed. */
-    public long now() {
-        return loop.now();
+    /** Whether a snapshot may lack anybody's late write, though a node that was asked so long ago has called it fresh. */
+    private boolean isStale(long snapshot, long ageNanos) {
+        return ageNanos >= LATE_NANOS || lacksOwn(snapshot, ageNanos);
     }
 
-    /** Whether a snapshot may lack a late write, though a node that was asked at that time has called it fresh. */
-    public boolean spoil(long snapshot, long askedNanos) {
-        return snapshot < floor() || askedNanos < valueAt(earliestPings, loop.now(), Long.MIN_VALUE);
+    private boolean lacksOwn(long snapshot, long ageNanos) {
+        return snapshot < floor() || ageNanos > voidPingAgeNanos();
     }
 
-    public Answer judge(Answer answer, long askedNanos) {
-        return spoil(answer.getSnapshot(), askedNanos) && !answer.hasStaleBecause()
-                ? answer.toBuilder().setStale(true).setStaleBecause(cause).build()
-                : answer;
+    public Answer judge(Answer answer, long ageNanos) {
+        if (answer.hasStaleBecause() || !isStale(answer.getSnapshot(), ageNanos)) {
+            return answer;
+        }
+        StaleCause why = lacksOwn(answer.getSnapshot(), ageNanos) ? cause : LATE;
+        return answer.toBuilder().setStale(true).setStaleBecause(why).build();
     }
 
-    public Answered judge(Answered one, long askedNanos) {
-        return one.hasAnswer()
-                ? one.toBuilder().setAnswer(judge(one.getAnswer(), askedNanos)).build()
-                : one;
+    public List<Answered> judge(List<Answered> all, long ageNanos) {
+        return all.stream()
+                .map(one -> one.hasAnswer()
+                        ? one.toBuilder()
+                                .setAnswer(judge(one.getAnswer(), ageNanos))
+                                .build()
+                        : one)
+                .toList();
     }
 
-    public FenceMembers judge(FenceMembers members, long askedNanos) {
-        return spoil(members.getSnapshot(), askedNanos)
+    public FenceMembers judge(FenceMembers members, long ageNanos) {
+        return isStale(members.getSnapshot(), ageNanos)
                 ? members.toBuilder().setStale(true).build()
                 : members;
+    }
+
+    public EventsFrame judge(EventsFrame frame, long ageNanos) {
+        return isStale(frame.getProgress(), ageNanos)
+                ? frame.toBuilder().setStale(true).build()
+                : frame;
     }
 
     /** The loop is about to take in a call of this time. It may then be held up before it next looks at all writes. */
@@ -111,7 +127,7 @@ public final class OwnWrites {
     }
 
     private void raise(ConcurrentNavigableMap<Long, Long> steps, long fromNanos, long value) {
-        if (value > valueAt(steps, fromNanos, 0)) {
+        if (value > valueAt(steps, fromNanos)) {
             steps.put(fromNanos, value);
             steps.tailMap(fromNanos, false).values().removeIf(later -> later <= value);
         }
@@ -121,8 +137,8 @@ public final class OwnWrites {
         }
     }
 
-    private static long valueAt(ConcurrentNavigableMap<Long, Long> steps, long nanos, long ifNone) {
+    private static long valueAt(ConcurrentNavigableMap<Long, Long> steps, long nanos) {
         Map.Entry<Long, Long> entry = steps.floorEntry(nanos);
-        return entry == null ? ifNone : entry.getValue();
+        return entry == null ? 0 : entry.getValue();
     }
 }
