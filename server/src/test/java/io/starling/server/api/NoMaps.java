@@ -35,4 +35,9 @@ final class NoMaps implements MapPort {
     public Optional<RoadMap> find(String name) {
         return Optional.empty();
     }
+
+    @Override
+    public boolean standsFor(String name, long hash) {
+        return false;
+    }
 }

@@ -8,6 +8,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The road maps that a node has ready for queries. Its agent changes them, and any thread may look. */
 public final class RoadMaps {
+    public final MapNames names = new MapNames();
+
     private final Map<String, RoadMap> byHash = new ConcurrentSkipListMap<>();
 
     public Optional<RoadMap> find(long hash) {

@@ -28,6 +28,9 @@ public interface MapPort {
     /** Empty while the node cannot tell, or has yet to fetch it. Throws {@link BadInput} if there is no such map. */
     Optional<RoadMap> find(String name);
 
+    /** Whether the name stands for the map with this hash. That is certain for a read whose barrier has passed. */
+    boolean standsFor(String name, long hash);
+
     /** A map's file on its way in. */
     interface Upload {
         /** Runs the task, on some thread, when it is ready for more. */

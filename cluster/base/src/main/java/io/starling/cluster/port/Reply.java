@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -41,11 +42,26 @@ public interface Reply<T> {
 
     /** A reply whose value is converted on its way to this one. */
     default <S> Reply<S> after(Function<S, T> conversion) {
+        return through(value -> done(conversion.apply(value)));
+    }
+
+    /** A reply that drops its value and runs the task, if the condition holds by then. */
+    default Reply<T> unless(BooleanSupplier condition, Runnable instead) {
+        return through(value -> {
+            if (condition.getAsBoolean()) {
+                instead.run();
+            } else {
+                done(value);
+            }
+        });
+    }
+
+    private <S> Reply<S> through(Consumer<S> onDone) {
         Reply<T> outer = this;
         return new Reply<>() {
             @Override
             public void done(S value) {
-                outer.done(conversion.apply(value));
+                onDone.accept(value);
             }
 
             @Override

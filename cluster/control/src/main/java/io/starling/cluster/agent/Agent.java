@@ -299,6 +299,7 @@ public final class Agent implements Actor {
             admin.onView(view.get());
             founding.onJoined(next.getCluster());
             reach.onView(view.get());
+            maps.onView(view.get());
             view.handOut(env, reports.hasReadDisk());
             herald.ifPresent(own -> acquaintances.onView(view.get()));
         }
@@ -388,6 +389,7 @@ public final class Agent implements Actor {
                 .addAllVoters(leadership.known().toList())
                 .addAllMembers(members)
                 .setSources(sourcesFile.names().all())
+                .setMaps(maps.remembered())
                 .setLed(leadership.seesCuts() && !view.get().getOutage().startsWith(Configuration.LACKS_SHARDS))
                 .setTime(time.micros(env.nanos()))
                 .setWallMicros(env.wallMicros());

@@ -258,6 +258,7 @@ final class StatusReport {
         }
         return planner.replicas.hasSettled(member)
                 && !planner.regions.isFilling(member)
+                && !planner.maps.isFetching(member)
                 && (news.getVotersList().contains(name)
                         ? !news.getLaggingVotersList().contains(name)
                         : !wantedVoters.contains(name));

@@ -65,6 +65,9 @@ final class Stops {
         if (IntStream.range(0, Shards.COUNT).anyMatch(this::regainsCopy)) {
             return Optional.of("some shards are still getting their third copy");
         }
+        if (planner.maps.isRepairing()) {
+            return Optional.of("some road maps are still getting their third copy");
+        }
         return planner.regions.round.restoring()
                 ? Optional.of("some boxes of the map are still getting their second region")
                 : Optional.empty();

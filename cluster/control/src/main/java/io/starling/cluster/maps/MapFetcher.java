@@ -1,5 +1,6 @@
 package io.starling.cluster.maps;
 
+import com.google.common.collect.Iterables;
 import io.starling.cluster.copies.ChunkFetch;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -7,9 +8,13 @@ import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MapPull;
 import io.starling.cluster.wire.MapSpread;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +33,12 @@ final class MapFetcher {
     private List<MapSpread> lacking = List.of();
 
     private @Nullable Fetch fetch;
-    private String failure = "";
-    private long failedNanos;
     private long advancedNanos;
+
+    /** By hash, of the files that it lacks. */
+    private final Map<Long, Failure> failures = new HashMap<>();
+
+    private record Failure(String reason, long nanos) {}
 
     private static final class Fetch {
         final MapFolder.Draft draft;
@@ -52,39 +60,57 @@ final class MapFetcher {
         advancedNanos = env.nanos();
     }
 
-    /** Why nobody should wait for this node, or empty. */
-    String trouble() {
-        return !failure.isEmpty() || lacking.isEmpty() || env.nanos() - advancedNanos < STUCK_NANOS
-                ? failure
-                : "it gets no further with fetching it";
+    /** By hash: why nobody should wait until this node has that file. */
+    Map<Long, String> troubles() {
+        Map<Long, String> troubles = new TreeMap<>();
+        if (env.nanos() - advancedNanos >= STUCK_NANOS) {
+            lacking.forEach(spread -> troubles.put(hashOf(spread), "it gets no further with fetching it"));
+        }
+        failures.forEach((hash, failure) -> troubles.put(hash, failure.reason));
+        troubles.keySet().removeIf(hash -> env.maps().find(hash).isPresent());
+        return troubles;
+    }
+
+    /** One of those, if every file that it lacks has one. */
+    String troubleWithAll() {
+        Map<Long, String> troubles = troubles();
+        return troubles.size() < lacking.size() ? "" : Iterables.getFirst(troubles.values(), "");
     }
 
     /** Comes with each poll. */
     void onSpreads(List<MapSpread> spreads) {
-        boolean wasIdle = lacking.isEmpty();
-        lacking = spreads.stream()
-                .filter(spread -> !spread.getLost()
-                        && env.maps().find(spread.getFile().getHash()).isEmpty())
-                .toList();
-        failure = lacking.isEmpty() ? "" : failure;
-        boolean queued = folder.isRead()
-                && fetch == null
-                && lacking.stream().allMatch(spread -> spread.getSource().isEmpty());
-        if (wasIdle || queued) {
+        if (lacking.isEmpty() || (folder.isRead() && fetch == null)) {
             advancedNanos = env.nanos();
         }
+        lacking = spreads.stream()
+                .filter(spread ->
+                        !spread.getLost() && env.maps().find(hashOf(spread)).isEmpty())
+                .toList();
+        failures.keySet().retainAll(lacking.stream().map(MapFetcher::hashOf).toList());
         if (fetch != null) {
             follow(fetch);
         }
-        if (fetch == null && folder.isRead() && (failure.isEmpty() || env.nanos() - failedNanos > RETRY_NANOS)) {
+        if (fetch == null && folder.isRead()) {
             lacking.stream()
-                    .filter(spread -> !spread.getSource().isEmpty())
-                    .findFirst()
-                    .ifPresent(spread -> {
-                        fetch = new Fetch(folder.newDraft(this::onFailure), spread);
-                        ask(fetch);
-                    });
+                    .filter(spread -> !spread.getSource().isEmpty() && restedNanos(spread) > RETRY_NANOS)
+                    .max(Comparator.comparingLong(this::restedNanos))
+                    .ifPresent(this::begin);
         }
+    }
+
+    private long restedNanos(MapSpread spread) {
+        Failure failure = failures.get(hashOf(spread));
+        return failure == null ? Long.MAX_VALUE : env.nanos() - failure.nanos;
+    }
+
+    private void begin(MapSpread spread) {
+        MapFolder.Draft draft = folder.newDraft(spread.getFile().getBytes(), cause -> onFailure(spread, cause));
+        fetch = new Fetch(draft, spread);
+        ask(fetch);
+    }
+
+    private static long hashOf(MapSpread spread) {
+        return spread.getFile().getHash();
     }
 
     void onMessage(String from, MapPull pull) {
@@ -122,14 +148,13 @@ final class MapFetcher {
         chunks.onWhole();
         own.draft.finish(map -> {
             advancedNanos = env.nanos();
-            failure = "";
             fetch = own.equals(fetch) ? null : fetch;
         });
     }
 
-    private void onFailure(RuntimeException cause) {
-        failure = Objects.requireNonNullElse(cause.getMessage(), "its disk has failed");
-        failedNanos = env.nanos();
+    private void onFailure(MapSpread spread, RuntimeException cause) {
+        String reason = Objects.requireNonNullElse(cause.getMessage(), "its disk has failed");
+        failures.put(hashOf(spread), new Failure(reason, env.nanos()));
         fetch = null;
     }
 

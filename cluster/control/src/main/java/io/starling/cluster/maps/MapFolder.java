@@ -1,5 +1,6 @@
 package io.starling.cluster.maps;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -62,6 +63,8 @@ final class MapFolder {
     private static final class Upkeep {
         long neededNanos;
         long checkedNanos;
+        /** Why its file could not be written again, or empty. */
+        String failure = "";
     }
 
     private static final class NoRoom extends RuntimeException {
@@ -100,13 +103,18 @@ final class MapFolder {
                     > CHECK_NANOS + CHECK_NANOS_PER_BYTE * map.file().limit()) {
                 upkeep.checkedNanos = now;
                 String draft = newDraftName();
-                work(() -> mend(map, draft), sound -> {}, failure -> {
+                work(() -> mend(map, draft), sound -> upkeep.failure = "", failure -> {
                     delete(draft);
-                    warn(failure);
-                    remove(map);
+                    LOG.error("The file {} could not be checked or mended: {}.", fileOf(map), failure.getMessage());
+                    upkeep.failure = "its file could not be checked or mended: " + failure.getMessage();
                 });
             }
         }
+    }
+
+    /** By hash, why a map on the heap may not be on the disk. It stays, since all nodes may have failed at once. */
+    Map<Long, String> unmended() {
+        return Maps.filterValues(Maps.transformValues(upkeeps, upkeep -> upkeep.failure), why -> !why.isEmpty());
     }
 
     /** The piece of a map's file that begins there. */
@@ -115,9 +123,12 @@ final class MapFolder {
         return ByteString.copyFrom(rest, Math.min(PIECE_BYTES, rest.remaining()));
     }
 
-    /** @param onFailure gets a {@link BadInput} for what is no sound map, and else the disk's failure */
-    Draft newDraft(Consumer<RuntimeException> onFailure) {
-        return new Draft(newDraftName(), onFailure);
+    /**
+     * @param leastBytes what is known of its size, so that one that cannot fit fails with its first piece
+     * @param onFailure gets a {@link BadInput} for what is no sound map, and else the disk's failure
+     */
+    Draft newDraft(long leastBytes, Consumer<RuntimeException> onFailure) {
+        return new Draft(newDraftName(), leastBytes, onFailure);
     }
 
     private String newDraftName() {
@@ -127,12 +138,14 @@ final class MapFolder {
     /** A file that is still coming. After a failure or {@link #discard}, it does nothing more. */
     final class Draft {
         private final String name;
+        private final long leastBytes;
         private final Consumer<RuntimeException> onFailure;
         private long bytes;
         private boolean over;
 
-        private Draft(String name, Consumer<RuntimeException> onFailure) {
+        private Draft(String name, long leastBytes, Consumer<RuntimeException> onFailure) {
             this.name = name;
+            this.leastBytes = leastBytes;
             this.onFailure = onFailure;
         }
 
@@ -145,7 +158,7 @@ final class MapFolder {
             bytes += piece.size();
             step(
                     () -> {
-                        checkRoom(offset + piece.size(), 0);
+                        checkRoom(Math.max(leastBytes, offset + piece.size()), 0);
                         return write(name, offset, piece);
                     },
                     written -> then.run());
@@ -185,6 +198,7 @@ final class MapFolder {
         }
         maps.add(map);
         upkeepOf(map).neededNanos = env.nanos();
+        upkeepOf(map).failure = "";
         onNews.run();
     }
 
@@ -225,7 +239,7 @@ final class MapFolder {
 
     // The rest is for the lane.
 
-    /** A file for which there is no room stays, since it may be the last copy. */
+    /** A file for which there is no room stays, as does one that cannot be read now, since it may be the last copy. */
     private List<RoadMap> readAll() {
         List<RoadMap> found = new ArrayList<>();
         for (String name : disk.get().list()) {
@@ -234,10 +248,10 @@ final class MapFolder {
                     found.add(openKept(name, bytesOf(found)));
                     continue;
                 }
-            } catch (NoRoom failure) {
+            } catch (NoRoom | UncheckedIOException failure) {
                 LOG.error("This node cannot use the map {}: {}.", name, failure.getMessage());
                 continue;
-            } catch (BadInput | UncheckedIOException failure) {
+            } catch (BadInput failure) {
                 warn(failure);
             }
             erase(name);

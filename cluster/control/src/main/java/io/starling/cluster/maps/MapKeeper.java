@@ -4,20 +4,26 @@ import com.google.common.base.Suppliers;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.env.MapNames;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.MapEntry;
 import io.starling.cluster.wire.MapOrders;
 import io.starling.cluster.wire.MapPull;
 import io.starling.cluster.wire.MapReport;
+import io.starling.cluster.wire.View;
 import io.starling.roads.RoadMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -26,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part, within its agent: follows the leader's orders, and reports. It has no folder or thread until there is a map. */
 public final class MapKeeper {
-    /** A change is not acknowledged before a member knows of it, unless that has been silent for longer than this. */
+    /** Below {@link MapNames#LEASE_NANOS} by the time that a poll may take. */
     private static final long CURRENT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
     final Env env;
@@ -40,6 +46,7 @@ public final class MapKeeper {
     private @Nullable MapFolder folder;
     private @Nullable MapFetcher fetcher;
     private boolean leaderIsBehind;
+    private boolean awaitsSecondDisk;
 
     private volatile Catalog catalog;
     private volatile MapOrders orders = MapOrders.getDefaultInstance();
@@ -73,6 +80,10 @@ public final class MapKeeper {
         isDeletedSpace = isDeleted;
     }
 
+    public void onView(View view) {
+        awaitsSecondDisk = view.getAwaitsSecondDisk();
+    }
+
     /** Takes what a poll of this node's cluster has, even if that is nothing. */
     public void onOrders(MapOrders next) {
         if (next.getPending()) {
@@ -82,11 +93,12 @@ public final class MapKeeper {
             catalog = new Catalog(next.getCatalog());
             remember.accept(next.getCatalog());
         }
-        leaderIsBehind = next.getVersion() < catalog.version();
+        leaderIsBehind = next.getVersion() < catalog.version() && env.level().current() < Level.EIGHT;
         if (next.getVersion() != catalog.version()) {
             return;
         }
         orders = next;
+        env.maps().names.onCommitted(catalog.stored());
         confirmedNanos = OptionalLong.of(env.nanos());
         wishes.onOrders(next, catalog);
         if (folder != null || next.getVersion() != 0 || next.getSpreadsCount() > 0) {
@@ -110,19 +122,27 @@ public final class MapKeeper {
             return Optional.empty();
         }
         Set<Long> needed = needed();
+        Map<Long, String> troubles = new TreeMap<>(fetcher == null ? Map.of() : fetcher.troubles());
+        troubles.putAll(folder == null ? Map.of() : folder.unmended());
         var report = MapReport.newBuilder()
                 .setVersion(catalog.version())
                 .setRead(folder != null && folder.isRead())
                 .addAllHeld(env.maps().all().stream()
                         .map(RoadMap::hash)
-                        .filter(needed::contains)
+                        .filter(hash -> needed.contains(hash) && !troubles.containsKey(hash))
                         .toList())
-                .setTrouble(fetcher == null ? "" : fetcher.trouble())
+                .putAllTroubles(troubles)
+                .setTrouble(fetcher == null || env.level().current() >= Level.EIGHT ? "" : fetcher.troubleWithAll())
                 .addAllWishes(wishes.entries());
         catalog.maps()
                 .filter(entry -> isDeletedSpace.test(entry.getSpace()))
                 .forEach(entry -> report.addWishes(entry.toBuilder().clearFile()));
         return Optional.of((leaderIsBehind ? report.setCatalog(catalog.stored()) : report).build());
+    }
+
+    /** The catalog that this node was last told of, for a recovery. */
+    public MapCatalog remembered() {
+        return catalog.stored();
     }
 
     void wish(MapEntry entry, Reply<?> reply, Consumer<String> onInvalid, Runnable onGranted) {
@@ -142,6 +162,13 @@ public final class MapKeeper {
     boolean isCurrent() {
         OptionalLong confirmed = confirmedNanos;
         return confirmed.isPresent() && env.nanos() - confirmed.getAsLong() < CURRENT_NANOS;
+    }
+
+    /** Why no change can be made now. */
+    Optional<String> obstacle() {
+        return isCurrent()
+                ? Optional.of(Configuration.LACKS_SECOND_DISK).filter(words -> awaitsSecondDisk)
+                : Optional.of(SpaceMaps.NOT_CURRENT);
     }
 
     MapFolder folder() {

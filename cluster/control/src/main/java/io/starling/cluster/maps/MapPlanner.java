@@ -1,6 +1,10 @@
 package io.starling.cluster.maps;
 
+import io.starling.cluster.env.Level;
+import io.starling.cluster.env.MapNames;
+import io.starling.cluster.maps.Copies.Member;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
 import io.starling.cluster.wire.MapEntry;
 import io.starling.cluster.wire.MapFile;
 import io.starling.cluster.wire.MapOrders;
@@ -9,7 +13,7 @@ import io.starling.cluster.wire.MapSpread;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.model.SpacePrefix;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The leader's part: tells the members where to fetch the files that they lack, and grants wishes. */
+/** The leader's part: tells the members where to fetch the files that they lack, grants wishes, and says what is short of copies. */
 public final class MapPlanner {
     /** So the holders triple with each fetch, and none has its link filled. */
     private static final int TAKERS_PER_HOLDER = 2;
@@ -30,20 +34,16 @@ public final class MapPlanner {
     private final Configuration configuration;
     private final Function<String, MapReport> reports;
     private final Map<Long, Spread> spreads = new LinkedHashMap<>();
+
+    /** The versions of the catalog that a gateway's lease may still be without. */
+    private final ArrayDeque<Seen> recent = new ArrayDeque<>();
+
+    private long pastAllLeases;
     private long knownToAll;
 
-    private record Member(String name, NodeRecord node, MapReport report) {
-        boolean holds(MapFile file) {
-            return report.getHeldList().contains(file.getHash());
-        }
+    private record Spread(MapSpread.Builder told, Copies copies, Map<String, String> sources) {}
 
-        boolean hasTrouble() {
-            return !report.getTrouble().isEmpty();
-        }
-    }
-
-    private record Spread(
-            MapSpread.Builder told, List<Member> holders, List<Member> lacking, Map<String, String> sources) {}
+    private record Seen(long version, long nanos) {}
 
     /** @param reports gives what a member last said, which is empty for one that has not been heard */
     public MapPlanner(Configuration configuration, Function<String, MapReport> reports) {
@@ -54,24 +54,21 @@ public final class MapPlanner {
     public void plan(Reconfiguration.Builder change, long snapshot, long nowNanos) {
         spreads.clear();
         var catalog = new Catalog(configuration.maps());
-        List<Member> members = configuration.members().stream()
-                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
-                .map(node -> new Member(Configuration.name(node), node, reports.apply(Configuration.name(node))))
-                .toList();
-        knownToAll = members.stream()
-                .mapToLong(member -> member.report.getVersion())
-                .min()
-                .orElse(0);
+        List<Member> members = answering();
+        reviewKnown(nowNanos);
         catalog.maps().forEach(entry -> spread(entry.getFile(), members, nowNanos));
-        spreads.values().removeIf(spread -> spread.lacking.isEmpty());
+        spreads.values().removeIf(spread -> spread.copies.lacking().isEmpty());
 
-        Optional<MapReport> newest =
-                members.stream().map(Member::report).max(Comparator.comparingLong(MapReport::getVersion));
+        // A recovery that release 0.8.0 has drawn up leaves the catalog to its first leader.
+        Optional<MapReport> newest = members.stream()
+                .map(Member::report)
+                .filter(report -> configuration.level() < Level.EIGHT)
+                .max(Comparator.comparingLong(MapReport::getVersion));
         if (newest.isPresent() && newest.get().getVersion() > catalog.version()) {
             catalog = newest.get().hasCatalog() ? new Catalog(newest.get().getCatalog()) : catalog;
         } else {
             for (Member member : members) {
-                for (MapEntry wish : member.report.getWishesList()) {
+                for (MapEntry wish : member.report().getWishesList()) {
                     catalog = mayGrant(wish, catalog, members, nowNanos) ? catalog.with(wish, snapshot) : catalog;
                 }
             }
@@ -103,87 +100,132 @@ public final class MapPlanner {
                 : Optional.of(MapOrders.newBuilder().setPending(true).build());
     }
 
-    /** Whether the member has a map that fewer than two of those that stay have. */
+    /** Whether the member has a map of which those that stay have too few copies. They need not wait for a third that cannot come. */
     public boolean needs(String node) {
-        return spreads.values().stream()
-                .anyMatch(spread -> spread.holders.stream().anyMatch(holder -> holder.name.equals(node))
-                        && spread.holders.stream().filter(MapPlanner::stays).count() < 2
-                        && spread.lacking.stream().anyMatch(MapPlanner::stays));
+        return copies().filter(
+                        copies -> copies.holders().stream().map(Member::name).anyMatch(node::equals))
+                .anyMatch(copies -> copies.isShortOf(
+                        copies.lacking().stream().filter(Member::stays).anyMatch(copies::isAwaited)
+                                ? Copies.WANTED
+                                : Copies.LEAST));
+    }
+
+    /** Whether the member has yet to read or fetch a map that it can get. */
+    public boolean isFetching(NodeRecord node) {
+        var member = new Member(node, reports.apply(Configuration.name(node)));
+        return new Catalog(configuration.maps())
+                .maps()
+                .map(entry -> Copies.of(entry.getFile(), List.of(member)))
+                .anyMatch(own -> own.holders().isEmpty()
+                        && own.isAwaited(member)
+                        && !Copies.of(own.file(), answering()).isLost());
+    }
+
+    /** Whether some map is short of copies, and has one to make them from. */
+    public boolean isRepairing() {
+        return copies().anyMatch(copies -> !copies.isLost() && copies.isShortOf(Copies.WANTED));
     }
 
     /** For the status, each as a line of its map's space. */
     public List<String> problems() {
+        List<Member> members = answering();
         return new Catalog(configuration.maps())
                 .maps()
-                .flatMap(entry -> Stream.ofNullable(spreads.get(entry.getFile().getHash()))
-                        .flatMap(spread -> problem(entry.getName(), spread).stream())
+                .flatMap(entry -> problem(entry.getName(), Copies.of(entry.getFile(), members)).stream()
                         .map(line -> SpacePrefix.line(entry.getSpace(), line)))
                 .toList();
     }
 
-    private static Optional<String> problem(String map, Spread spread) {
-        if (spread.told.getLost()) {
+    private static Optional<String> problem(String map, Copies copies) {
+        if (copies.isLost()) {
             return Optional.of("No running node has the map " + map + ". Put it again with `starling maps put`.");
+        } else if (copies.troubled().isPresent()) {
+            return copies.troubled()
+                    .map(member -> member.name() + " lacks the map " + map + ": " + copies.troubleOf(member) + ".");
         }
-        return spread.lacking.stream()
-                .filter(Member::hasTrouble)
-                .findFirst()
-                .map(member -> member.name + " lacks the map " + map + ": " + member.report.getTrouble() + ".");
+        return copies.isShortOf(Copies.WANTED)
+                ? Optional.of("The map " + map + " has too few copies, until more nodes have read or fetched it.")
+                : Optional.empty();
+    }
+
+    /** As the reports are now. The last plan may be from before a disk was lost. */
+    private Stream<Copies> copies() {
+        List<Member> members = answering();
+        return new Catalog(configuration.maps()).maps().map(entry -> Copies.of(entry.getFile(), members));
+    }
+
+    private List<Member> answering() {
+        return configuration.members().stream()
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                .map(node -> new Member(node, reports.apply(Configuration.name(node))))
+                .toList();
+    }
+
+    /** A silent member may still be answering its callers, until its lease ends. */
+    private void reviewKnown(long nowNanos) {
+        long version = configuration.maps().getVersion();
+        if (version > (recent.isEmpty() ? pastAllLeases : recent.getLast().version)) {
+            recent.add(new Seen(version, nowNanos));
+        }
+        while (!recent.isEmpty() && nowNanos - recent.getFirst().nanos > MapNames.LEASE_NANOS) {
+            pastAllLeases = recent.removeFirst().version;
+        }
+        knownToAll = configuration.members().stream()
+                .mapToLong(node -> Math.max(
+                        reports.apply(Configuration.name(node)).getVersion(),
+                        node.getHealth() == NodeRecord.Health.SILENT ? pastAllLeases : 0))
+                .min()
+                .orElse(0);
     }
 
     private boolean mayGrant(MapEntry wish, Catalog catalog, List<Member> members, long nowNanos) {
-        if (!catalog.isOpenTo(wish) || catalog.refusal(wish).isPresent()) {
+        if (configuration.awaitsSecondDisk()
+                || !catalog.isOpenTo(wish)
+                || catalog.refusal(wish).isPresent()) {
             return false;
         } else if (!wish.hasFile()) {
             return true;
         }
         Spread spread = spread(wish.getFile(), members, nowNanos);
-        if (!spread.lacking.stream().allMatch(Member::hasTrouble)) {
+        Copies copies = spread.copies;
+        if (copies.lacking().stream().anyMatch(copies::isAwaited)) {
             return false;
         }
+        // Silent members count here, so that a map is never acknowledged on one disk.
         List<NodeRecord> staying = configuration.members().stream()
                 .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
                 .toList();
-        List<NodeRecord> holders = spread.holders.stream()
-                .filter(MapPlanner::stays)
-                .map(Member::node)
-                .toList();
-        boolean safe =
-                holders.size() >= Math.min(2, staying.size()) && machines(holders) >= Math.min(2, machines(staying));
+        List<NodeRecord> holders = Copies.staying(copies.holders().stream());
+        boolean safe = holders.size() >= Math.min(Copies.LEAST, staying.size())
+                && Place.MACHINE.spanOf(holders) >= Math.min(Copies.LEAST, Place.MACHINE.spanOf(staying));
         if (!safe) {
-            spread.lacking.stream()
-                    .findFirst()
-                    .ifPresent(member -> spread.told.setRefusal("Two disks must have the map, and " + member.name
-                            + " cannot take it: " + member.report.getTrouble() + "."));
+            copies.troubled()
+                    .ifPresent(member -> spread.told.setRefusal("Two disks must have the map, and " + member.name()
+                            + " cannot take it: " + copies.troubleOf(member) + "."));
         }
         return safe;
     }
 
     private Spread spread(MapFile file, List<Member> members, long nowNanos) {
         return spreads.computeIfAbsent(file.getHash(), hash -> {
-            List<Member> holders = new ArrayList<>();
-            List<Member> lacking = new ArrayList<>();
-            members.forEach(member -> (member.holds(file) ? holders : lacking).add(member));
-            lacking.sort(Comparator.comparing(Member::hasTrouble));
+            Copies copies = Copies.of(file, members);
+            List<Member> holders = copies.holders();
+            List<Member> takers = copies.lacking().stream()
+                    .sorted(Comparator.comparing(member -> !copies.isAwaited(member)))
+                    .limit((long) TAKERS_PER_HOLDER * holders.size())
+                    .toList();
             Map<String, String> sources = new HashMap<>();
-            for (int i = 0; i < Math.min(lacking.size(), TAKERS_PER_HOLDER * holders.size()); i++) {
+            for (int i = 0; i < takers.size(); i++) {
                 sources.put(
-                        lacking.get(i).name,
-                        holders.get(Math.floorMod(i + nowNanos / TURN_NANOS, holders.size())).name);
+                        takers.get(i).name(),
+                        holders.get(Math.floorMod(i + nowNanos / TURN_NANOS, holders.size()))
+                                .name());
             }
             var told = MapSpread.newBuilder()
                     .setFile(file)
-                    .setLost(holders.isEmpty() && lacking.stream().allMatch(member -> member.report.getRead()))
-                    .setLacking(lacking.size());
-            return new Spread(told, holders, lacking, sources);
+                    .setLost(copies.isLost())
+                    .setLacking(copies.lacking().size());
+            return new Spread(told, copies, sources);
         });
-    }
-
-    private static boolean stays(Member member) {
-        return member.node.getDrain() != NodeRecord.Drain.FULL;
-    }
-
-    private static long machines(List<NodeRecord> nodes) {
-        return nodes.stream().map(NodeRecord::getMachine).distinct().count();
     }
 }

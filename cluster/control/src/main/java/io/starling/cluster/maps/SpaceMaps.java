@@ -3,6 +3,7 @@ package io.starling.cluster.maps;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
+import io.starling.cluster.env.MapNames;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.wire.MapEntry;
@@ -14,12 +15,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes callers' requests for the maps of one space to the agent's thread. */
 final class SpaceMaps implements MapPort {
-    private static final String NOT_CURRENT =
+    static final String NOT_CURRENT =
             "The node has not heard of its cluster's maps lately. Try again, or try another node.";
     private static final int MOST_UPLOADS = 4;
 
@@ -64,22 +66,28 @@ final class SpaceMaps implements MapPort {
         MapEntry wish = wishFor(name, seen).build();
         keeper.env.execute(() -> {
             boolean existed = keeper.catalog().entry(space, name).hasFile();
-            if (!keeper.isCurrent()) {
-                reply.unavailable(NOT_CURRENT);
-            } else {
-                keeper.wish(wish, reply, reply::unavailable, () -> reply.done(existed));
-            }
+            keeper.obstacle()
+                    .ifPresentOrElse(
+                            reply::unavailable,
+                            () -> keeper.wish(wish, reply, reply::unavailable, () -> reply.done(existed)));
         });
     }
 
     @Override
     public Optional<RoadMap> find(String name) {
-        boolean current = keeper.isCurrent();
-        MapEntry entry = keeper.catalog().entry(space, name);
-        if (!entry.hasFile() && current) {
+        MapNames names = keeper.env.maps().names;
+        // The cuts of release 0.8.0 bring no catalog, so the polls must be current too.
+        boolean current = names.isCurrent(keeper.env.nanos()) && keeper.isCurrent();
+        OptionalLong hash = names.hashOf(space, name);
+        if (hash.isEmpty() && current) {
             throw new BadInput(MapRules.unknown(name));
         }
-        return entry.hasFile() ? keeper.env.maps().find(entry.getFile().getHash()) : Optional.empty();
+        return hash.isEmpty() ? Optional.empty() : keeper.env.maps().find(hash.getAsLong());
+    }
+
+    @Override
+    public boolean standsFor(String name, long hash) {
+        return keeper.env.maps().names.hashOf(space, name).equals(OptionalLong.of(hash));
     }
 
     /** No acknowledged change that a caller has seen is newer than what this node knew when the call arrived. */
@@ -139,8 +147,9 @@ final class SpaceMaps implements MapPort {
         void begin() {
             Optional<String> limit = keeper.catalog()
                     .refusal(wish.clone().setFile(MapFile.getDefaultInstance()).build());
-            if (!keeper.isCurrent()) {
-                reply.unavailable(NOT_CURRENT);
+            Optional<String> obstacle = keeper.obstacle();
+            if (obstacle.isPresent()) {
+                reply.unavailable(obstacle.get());
             } else if (limit.isPresent()) {
                 onInvalid.accept(limit.get());
             } else if (Collections.frequency(keeper.uploads, space) >= MOST_UPLOADS) {
@@ -148,7 +157,7 @@ final class SpaceMaps implements MapPort {
                         + " maps of this space, which is its limit. Try again soon.");
             } else {
                 keeper.uploads.add(space);
-                draft = keeper.folder().newDraft(this::onFailure);
+                draft = keeper.folder().newDraft(0, this::onFailure);
             }
         }
 

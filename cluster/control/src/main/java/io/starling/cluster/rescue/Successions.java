@@ -3,11 +3,13 @@ package io.starling.cluster.rescue;
 import io.starling.api.v1.Downtime;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.maps.InheritedMaps;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.SourceRegistry;
 import io.starling.cluster.wire.CopyRemains;
 import io.starling.cluster.wire.LedgerRemains;
+import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.NodeRemains;
 import io.starling.cluster.wire.RaftIdentity;
@@ -80,6 +82,11 @@ final class Successions {
     private StateImage.Builder state(long cluster) {
         long step = survey.lastStep() + 1;
         long snapshot = Snapshots.next(survey.lastSnapshot(), timeNow());
+        Reconfiguration.Builder configuration = configuration(cluster);
+        Stream<MapCatalog> catalogs = Stream.concat(
+                Stream.of(survey.state.configuration().maps()),
+                survey.survivors.stream().map(node -> node.agent().getMaps()));
+        InheritedMaps.of(catalogs, lastSpace(), snapshot).ifPresent(configuration::setMaps);
         var entry = StateEntry.newBuilder()
                 .setNumber(step)
                 .setSnapshot(snapshot)
@@ -88,7 +95,7 @@ final class Successions {
                         .setStored(step)
                         .setKept(step))
                 .addAllSources(sources())
-                .setReconfiguration(configuration(cluster));
+                .setReconfiguration(configuration);
         return StateImage.newBuilder()
                 .setEntry(entry)
                 .setVersion(1)
@@ -96,7 +103,7 @@ final class Successions {
                         Downtime.newBuilder().setFrom(survey.lastSnapshot()).setTo(snapshot));
     }
 
-    /** The log may be older than what some survivor was told. A space that is lost leaves its number to the next one. */
+    /** The log may be older than what some survivor was told. */
     private List<SourceRecord> sources() {
         SourceRegistry registry = survey.state.sources().copy();
         survey.survivors.stream()
@@ -104,11 +111,15 @@ final class Successions {
                 .filter(told -> told.getSnapshot() > survey.state.snapshot())
                 .max(Comparator.comparingLong(RegisteredSources::getSnapshot))
                 .ifPresent(registry::registerOnly);
-        int lastSpace =
-                survey.cataloguer().map(node -> node.ledger().getLastSpace()).orElse(SpacePrefix.DEFAULT);
+        int lastSpace = lastSpace();
         return registry.whole().stream()
                 .filter(source -> SpacePrefix.spaceOf(source.getName()) <= lastSpace)
                 .toList();
+    }
+
+    /** Those with higher numbers are lost, and leave their numbers to the next new ones. */
+    private int lastSpace() {
+        return survey.cataloguer().map(node -> node.ledger().getLastSpace()).orElse(SpacePrefix.DEFAULT);
     }
 
     /** The lost nodes may have made snapshots until now, and the new ones must come after those. */

@@ -20,6 +20,7 @@ import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
+import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Steps;
@@ -299,8 +300,12 @@ final class Cutter {
             GatewayLogs.Asked asked = own.asked.get(node);
             // The cut may have admitted another process of that name, whose clock the beat was not on.
             if (asked != null && logs.hasHeardFrom(node)) {
-                notice.setAskedNanos(asked.sentNanos());
+                notice.setAskedNanos(asked.beat().getSentNanos());
                 notice.getClearBuilder().setAskedAgeNanos(asked.ageNanos());
+                MapCatalog maps = state.configuration().maps();
+                if (asked.beat().hasMapsVersion() && asked.beat().getMapsVersion() < maps.getVersion()) {
+                    notice.setMaps(maps);
+                }
             }
             watermarks.describe(node, notice);
             WriterRecord log = logs.logOf(node);

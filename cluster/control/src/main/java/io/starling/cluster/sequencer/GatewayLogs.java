@@ -159,7 +159,7 @@ final class GatewayLogs {
     }
 
     /** When a beat was sent, by its gateway's clock, and for how long it had been here when a cut was proposed. */
-    record Asked(long sentNanos, long ageNanos) {}
+    record Asked(Beat beat, long ageNanos) {}
 
     /** By gateway, the newest beat that has arrived. The cut that is being proposed answers those. */
     Map<String, Asked> takeAsked(long nowNanos) {
@@ -167,7 +167,7 @@ final class GatewayLogs {
         gateways.forEach((node, gateway) -> {
             Beat beat = gateway.beat();
             if (beat != null) {
-                asked.put(node, new Asked(beat.getSentNanos(), nowNanos - gateway.beatNanos()));
+                asked.put(node, new Asked(beat, nowNanos - gateway.beatNanos()));
                 gateway.onProposed();
             }
         });

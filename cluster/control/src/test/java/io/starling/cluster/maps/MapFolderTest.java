@@ -23,6 +23,7 @@ class MapFolderTest {
     private final String name = RoadMap.text(map.hash()) + ".map";
     private final Disk disk = world.node("a").mapFolder();
     private final RoadMaps maps = new RoadMaps();
+    private MapFolder folder;
 
     @Test
     void aFileWhoseHeadIsDamagedIsWrittenAgain() {
@@ -37,6 +38,20 @@ class MapFolderTest {
     @Test
     void soIsOneThatIsGone() {
         assertMendedAfter(() -> disk.delete(name));
+    }
+
+    @Test
+    void aMapWhoseFileCannotBeMendedStaysUntilItCan() {
+        start(new NodeRoom(1 << 20));
+        disk.delete(name);
+        world.node("a").diskBytes(10L << 30, 10L << 30);
+        world.runFor(millis(11_000));
+        assertThat(folder.unmended()).containsOnlyKeys(map.hash());
+
+        world.node("a").diskBytes(10L << 30);
+        world.runFor(millis(11_000));
+        assertThat(folder.unmended()).isEmpty();
+        assertThat(disk.readWhole(name)).isEqualTo(map.file());
     }
 
     @Test
@@ -76,7 +91,7 @@ class MapFolderTest {
                     return room;
                 }
             };
-            var folder = new MapFolder(env, () -> disk, () -> {});
+            folder = new MapFolder(env, () -> disk, () -> {});
             own.repeat(millis(100), () -> folder.review(Set.of(map.hash())));
             return (from, message) -> {};
         });

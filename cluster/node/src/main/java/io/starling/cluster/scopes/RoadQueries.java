@@ -16,9 +16,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
-/** One space's way to the regions, on which each query by road is tied to the map that its name stands for now. */
+/**
+ * One space's way to the regions, on which each query by road is tied to the map that its name stands for. That is certain only
+ * once its read barrier has passed, so it is asked again if its answer then turns out to be by another map.
+ */
 final class RoadQueries implements QueryPort {
     private final QueryPort regions;
     private final MapPort maps;
@@ -42,9 +46,17 @@ final class RoadQueries implements QueryPort {
             return;
         }
         check(query);
-        find(mapOf(query), reply)
-                .map(map -> new RoadQuery(query, map))
-                .ifPresent(tied -> regions.query(tied.forRegions, reply.after(tied::forCaller)));
+        ask(query, reply);
+    }
+
+    private void ask(Query query, Reply<Answers> reply) {
+        find(mapOf(query), reply).ifPresent(map -> {
+            var tied = new RoadQuery(query, map);
+            regions.query(
+                    tied.forRegions,
+                    reply.after(tied::forCaller)
+                            .unless(() -> !maps.standsFor(mapOf(query), map.hash()), () -> ask(query, reply)));
+        });
     }
 
     @Override
@@ -67,13 +79,15 @@ final class RoadQueries implements QueryPort {
                 asked.set(i, query.forRegions);
             }
         }
-        regions.queryAll(
-                asked,
-                reply.after(answers -> IntStream.range(0, answers.size())
-                        .mapToObj(i -> Optional.ofNullable(tied.get(i))
-                                .map(query -> query.forCaller(answers.get(i)))
-                                .orElse(answers.get(i)))
-                        .toList()));
+        Reply<List<Answers>> converted = reply.after(answers -> IntStream.range(0, answers.size())
+                .mapToObj(i -> Optional.ofNullable(tied.get(i))
+                        .map(query -> query.forCaller(answers.get(i)))
+                        .orElse(answers.get(i)))
+                .toList());
+        BooleanSupplier isOutdated = () -> byName.entrySet().stream()
+                .anyMatch(used -> !maps.standsFor(
+                        used.getKey(), used.getValue().orElseThrow().hash()));
+        regions.queryAll(asked, converted.unless(isOutdated, () -> queryAll(queries, reply)));
     }
 
     @Override

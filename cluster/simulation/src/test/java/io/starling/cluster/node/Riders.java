@@ -31,6 +31,10 @@ final class Riders implements QueryPort.Subscriber {
     /** The names of those that were ever called stale. */
     final Set<String> stale = new HashSet<>();
 
+    boolean mayEnd;
+    /** Why the node has ended the stream, if it has. */
+    String end = "";
+
     /** Makes it a slow reader. */
     long backlogBytes;
 
@@ -76,8 +80,12 @@ final class Riders implements QueryPort.Subscriber {
         return (int) held.values().stream().filter(each -> each.whole).count();
     }
 
+    /** Those that its results name. A rider who has just moved has none yet. */
     Set<String> maps() {
-        return held.values().stream().map(each -> each.heading().getMap()).collect(Collectors.toSet());
+        return held.values().stream()
+                .filter(each -> each.whole)
+                .map(each -> each.heading().getMap())
+                .collect(Collectors.toSet());
     }
 
     @Override
@@ -108,7 +116,8 @@ final class Riders implements QueryPort.Subscriber {
 
     @Override
     public void ended(String reason) {
-        throw new AssertionError(reason);
+        assertThat(mayEnd).as(reason).isTrue();
+        end = reason;
     }
 
     private void watch(int rider) {

@@ -79,6 +79,10 @@ class RoadMapsTest {
         assertThat(taxis.put(at("a"), SECOND)).isEqualTo("done");
         drive(streams, 30, 20);
         assertThat(streams).allSatisfy(riders -> assertThat(riders.maps()).containsExactly(hash(SECOND)));
+        // Those who have just moved may be waiting for a box that splits.
+        assertThat(world.runUntil(() -> streams.stream().allMatch(riders -> riders.answered() == 40), millis(200)))
+                .isTrue();
+        assertThat(streams).allSatisfy(riders -> assertThat(riders.maps()).containsExactly(hash(SECOND)));
         assertThat(streams).allMatch(riders -> riders.stale.isEmpty());
 
         world.node(status().getLeader().equals("e") ? "d" : "e").powerLoss();

@@ -104,6 +104,7 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setCutOff(times.isCutOff())
+                .setMapsVersion(env.maps().names.version())
                 .setWatched(watched);
         requests.describe(beat);
         sources.describe(beat);

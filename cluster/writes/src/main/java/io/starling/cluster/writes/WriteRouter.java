@@ -263,6 +263,7 @@ public final class WriteRouter implements Actor, WritePort {
             return;
         }
         CutNotice notice = message.getNotice();
+        env.maps().names.onNotice(notice);
         Cut cut = sources.onNotice(notice, times.onNotice(notice, env.nanos()));
         env.send(
                 new Address(env.self().node(), Address.QUERIES),

@@ -30,8 +30,8 @@ public record Extent(
 
     private static final double SLACK = 1e-6;
 
-    /** Takes how far a nearest query's last member is, or infinity if it has fewer than it wants. */
-    public static Extent of(Plan plan, double farthestMeters) {
+    /** Takes a nearest query's {@link #reach}, which may be from under an earlier limit. */
+    public static Extent of(Plan plan, double reachMeters) {
         Search search = plan.search;
         if (!search.isPlain) {
             return EVERYWHERE;
@@ -42,7 +42,7 @@ public record Extent(
         } else if (search.footprint instanceof Footprint.Disc disc) {
             return disc(disc.lonE7(), disc.latE7(), disc.meters() + search.travelMeters());
         } else if (search.isNearest()) {
-            double meters = Math.min(search.limitMeters, farthestMeters) + search.travelMeters();
+            double meters = reachMeters + search.travelMeters();
             Extent near = disc(plan.lonE7, plan.latE7, meters);
             return search.confines == null ? near : near.within(area(search.confines, search));
         }
@@ -58,7 +58,7 @@ public record Extent(
         if (!plan.search.isNearest()) {
             return 0;
         }
-        return members < plan.search.k ? Float.POSITIVE_INFINITY : lastMeters;
+        return members < plan.search.k ? (float) plan.search.limitMeters : lastMeters;
     }
 
     /** Whether the query has only fields of which it is known here that they keep its members within its shape. */

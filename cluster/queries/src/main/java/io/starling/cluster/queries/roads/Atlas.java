@@ -20,4 +20,10 @@ public final class Atlas {
         IntFunction<MapPort> maps = bySpace;
         return maps == null ? Optional.empty() : maps.apply(space).find(name);
     }
+
+    /** As in {@link MapPort#standsFor}. */
+    public boolean standsFor(int space, String name, long hash) {
+        IntFunction<MapPort> maps = bySpace;
+        return maps != null && maps.apply(space).standsFor(name, hash);
+    }
 }

@@ -41,6 +41,10 @@ public final class RoadQuery {
         forRegions = tied.build();
     }
 
+    public long hash() {
+        return basis.hash();
+    }
+
     /** Each part is converted on the thread that asks for it. */
     public Answers forCaller(Answers parts) {
         return new Answers() {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param number a watch's version, or a ping's token
  * @param since a watch's, or with a ping how many frames the subscriber has read
+ * @param byRoad the operation as it came, if it is a watch by road
  * @param road set if the request is by road
  * @param centre the id in its {@code of}, if it has one. The request's place then means nothing
  * @param lacksMap whether the error is only that the node does not have the watch's map yet
@@ -30,6 +31,7 @@ record CheckedOp(
         long number,
         long since,
         @Nullable Request request,
+        @Nullable WatchOp byRoad,
         @Nullable RoadQuery road,
         String centre,
         String error,
@@ -44,6 +46,7 @@ record CheckedOp(
                     op.getUnwatch(),
                     op.getPing(),
                     op.getFramesRead(),
+                    null,
                     null,
                     null,
                     "",
@@ -87,6 +90,7 @@ record CheckedOp(
                 watch.getVersion(),
                 since,
                 request,
+                watch.getQuery().getNearest().hasRoad() ? op : null,
                 road,
                 Centres.idOf(watch.getQuery()),
                 error,
@@ -94,7 +98,21 @@ record CheckedOp(
                 nowNanos);
     }
 
+    /** For after its read barrier, by when a name may be known to stand for another map than at its arrival. */
+    CheckedOp onPresentMap(Account space, Searches searches, Atlas atlas) {
+        if (byRoad == null) {
+            return this;
+        }
+        String map = byRoad.getWatch().getQuery().getNearest().getRoad().getMap();
+        return road != null && atlas.standsFor(space.number, map, road.hash())
+                ? this
+                : of(space, byRoad, searches, atlas, arrivedNanos);
+    }
+
     long heapBytes() {
-        return 100L + name.length() + (request == null ? 0 : request.search().heapBytes());
+        return 100L
+                + name.length()
+                + (byRoad == null ? 0 : byRoad.getSerializedSize())
+                + (request == null ? 0 : request.search().heapBytes());
     }
 }

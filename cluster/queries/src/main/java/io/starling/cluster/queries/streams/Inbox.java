@@ -69,6 +69,15 @@ final class Inbox implements QueryPort.Stream {
         streams.mailbox.post(() -> streams.close(stream()));
     }
 
+    CheckedOp onPresentMap(CheckedOp op) {
+        return op.onPresentMap(account, streams.searches, streams.atlas);
+    }
+
+    /** For the actor's thread. */
+    void end(String reason) {
+        streams.end(stream(), reason);
+    }
+
     /** Counts the bytes, or gives them back if negative. Returns whether they fit. */
     boolean hold(long bytes) {
         boolean nodeHasRoom = streams.holdOperations(bytes);

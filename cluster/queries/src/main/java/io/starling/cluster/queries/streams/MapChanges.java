@@ -11,7 +11,10 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Takes standing queries by road to the map that has replaced theirs, and ends those whose map is deleted. */
+/**
+ * Takes standing queries by road to the map that has replaced theirs, and ends those whose map is deleted.
+ * If the node lacks the new map it ends their stream, which its subscriber can take to another.
+ */
 final class MapChanges {
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -54,13 +57,17 @@ final class MapChanges {
     }
 
     private void review(WatchStream stream, String name, long hash) {
-        if (budget <= 0) {
+        if (budget <= 0 || stream.closed || atlas.standsFor(stream.outlet.space, name, hash)) {
             return;
         }
         RoadResults roads = stream.roads();
         try {
             RoadMap map = atlas.find(stream.outlet.space, name).orElse(null);
-            if (map != null && map.hash() != hash) {
+            if (map == null) {
+                stream.inbox.end(
+                        "The map " + name + " has been replaced or deleted, and this node cannot follow that yet."
+                                + " Connect again, to another node if there is one.");
+            } else {
                 for (int number : roads.numbersOn(name, hash, budget)) {
                     move(stream.numbered(number), name, map);
                     budget--;
@@ -78,6 +85,7 @@ final class MapChanges {
         Query.Builder asked = query.definition().toBuilder();
         asked.getNearestBuilder().getRoadBuilder().setMap(name);
         var tied = new RoadQuery(asked.build(), map);
+        query.stream.outlet.reaches.pin(query.number);
         plans.redefine(query, plans.searches.of(tied.forRegions, true));
         query.stream.roads().put(query.number, tied);
     }

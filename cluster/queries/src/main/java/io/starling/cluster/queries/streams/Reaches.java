@@ -29,6 +29,11 @@ final class Reaches {
                 (long) members << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits((float) meters));
     }
 
+    /** Its search is about to change, and its reach stays until it has a result by the new one. */
+    void pin(int number) {
+        set(number, Integer.MAX_VALUE, meters(number));
+    }
+
     /** 0 unless it is a nearest query. */
     float meters(int number) {
         Escorts.Escort escort = escort(number);

@@ -41,7 +41,8 @@ final class Watches {
     }
 
     /** Its read barrier has passed. The query that it replaces has been served until now. */
-    void watch(WatchStream stream, CheckedOp op) {
+    void watch(WatchStream stream, CheckedOp arrived) {
+        CheckedOp op = stream.inbox.onPresentMap(arrived);
         StandingQuery query = stream.find(op.name());
         Request request = op.request();
         String fault = request == null ? op.error() : fault(stream, query, op.number());
