@@ -16,14 +16,17 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MOST_FLOWS = 256;
 
     private final FramePool pool;
+    private final boolean checksummed;
     private final Reader outer = new Reader();
     private final Int2ObjectOpenHashMap<Reader> byFlow = new Int2ObjectOpenHashMap<>(0);
     private int limitBytes = Frames.MAX_HANDSHAKE_BYTES;
     private Reader piece = outer;
     private int pieceBytesLeft;
 
-    FrameDecoder(FramePool pool) {
+    /** @param checksummed whether the sender's messages have checksums */
+    FrameDecoder(FramePool pool, boolean checksummed) {
         super(ByteBuf.class);
+        this.checksummed = checksummed;
         this.pool = pool;
     }
 
@@ -66,8 +69,9 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
             if (filled == frame.length()) {
                 begun = null;
                 filled = 0;
+                boolean isMessage = limitBytes > Frames.MAX_HANDSHAKE_BYTES && frame.toSlot() != Frames.OWN_SLOT;
                 limitBytes = Frames.MAX_MESSAGE_BYTES;
-                context.fireChannelRead(frame);
+                context.fireChannelRead(isMessage && checksummed ? Checksums.strip(frame) : frame);
             }
             return headerBytes + count;
         }

@@ -15,7 +15,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /**
- * A frame is a four-byte length, two bytes for each of the two actors' slots, and then a body of that length.
+ * A frame is a four-byte length, two bytes for each of the two actors' slots, and then a body of that length. That of a
+ * message ends in {@linkplain Checksums a checksum}.
  *
  * <p>A frame may travel in pieces, between which others pass. A piece has the top bit of its length set, and in place of
  * the slots a number that is the same for all pieces of one flow.
@@ -71,13 +72,13 @@ public final class Frames {
     /** Serializes straight into a pooled buffer that the socket can take. */
     public static ByteBuf encode(int fromSlot, int toSlot, Envelope message) {
         int size = message.getSerializedSize();
-        if (size > MAX_MESSAGE_BYTES) {
+        if (size > MAX_MESSAGE_BYTES - Checksums.BYTES) {
             throw new IllegalArgumentException("A " + message.getBodyCase() + " message has " + size
-                    + " bytes, and the most that can be sent is " + MAX_MESSAGE_BYTES + ".");
+                    + " bytes, and the most that can be sent is " + (MAX_MESSAGE_BYTES - Checksums.BYTES) + ".");
         }
         ByteBuf frame = ByteBufAllocator.DEFAULT
-                .directBuffer(HEADER_BYTES + size)
-                .writeInt(size)
+                .directBuffer(HEADER_BYTES + size + Checksums.BYTES)
+                .writeInt(size + Checksums.BYTES)
                 .writeShort(fromSlot)
                 .writeShort(toSlot);
         try {
@@ -87,7 +88,7 @@ public final class Frames {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return frame.writerIndex(HEADER_BYTES + size);
+        return Checksums.append(frame.writerIndex(HEADER_BYTES + size));
     }
 
     static String text(Frame frame) {

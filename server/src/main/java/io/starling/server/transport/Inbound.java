@@ -39,13 +39,13 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         lodger = new Lodger(channel, endpoint.loop);
     }
 
-    static void install(Channel channel, Transport transport, Endpoint endpoint) {
+    static void install(Channel channel, Transport transport, Endpoint endpoint, Preface preface) {
         Tls tls = transport.tls;
         if (tls != null) {
             channel.pipeline().addLast(tls.fromNodes().newHandler(channel.alloc()));
         }
         var inbound = new Inbound(transport, endpoint, channel);
-        channel.pipeline().addLast(new FrameDecoder(transport.pool), inbound);
+        channel.pipeline().addLast(new FrameDecoder(transport.pool, preface.hasChecksums()), inbound);
         endpoint.loop.schedule(inbound::closeUnlessGreeted, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 

@@ -186,7 +186,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
             fresh.pipeline().addLast(tls.toNodes().newHandler(fresh.alloc(), peer.bareHost(), peer.port()));
         }
         var reply = new Reply(lodger);
-        fresh.pipeline().addLast(new FrameDecoder(transport.pool), reply);
+        fresh.pipeline().addLast(new FrameDecoder(transport.pool, false), reply);
         fresh.writeAndFlush(Frames.encode(new Hello(transport.cluster, endpoint.self, to.node()).text()));
         Runnable giveUp = () -> {
             if (!reply.arrived && fresh.isOpen()) {

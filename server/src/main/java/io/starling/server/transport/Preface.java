@@ -29,6 +29,10 @@ record Preface(int version, boolean tls, int slot) {
         return Level.areNeighbours(version - 1, VERSION - 1);
     }
 
+    boolean hasChecksums() {
+        return version - 1 >= Level.EIGHT;
+    }
+
     ByteBuf encode() {
         return Unpooled.buffer(BYTES)
                 .writeInt(MAGIC)

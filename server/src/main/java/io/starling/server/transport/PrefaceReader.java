@@ -63,18 +63,18 @@ final class PrefaceReader extends ByteToMessageDecoder {
         } else if (endpoint == null) {
             channel.close();
         } else {
-            move(channel, endpoint);
+            move(channel, endpoint, preface);
         }
     }
 
-    private void move(Channel channel, Endpoint endpoint) {
+    private void move(Channel channel, Endpoint endpoint, Preface preface) {
         channel.config().setAutoRead(false);
         channel.deregister()
                 .addListener(left -> endpoint.loop.register(channel).addListener(arrived -> {
                     if (!arrived.isSuccess() || !channel.isOpen()) {
                         return;
                     }
-                    Inbound.install(channel, transport, endpoint);
+                    Inbound.install(channel, transport, endpoint, preface);
                     channel.pipeline().remove(this); // This passes on any bytes that came after the preface.
                     channel.config().setAutoRead(true);
                 }));

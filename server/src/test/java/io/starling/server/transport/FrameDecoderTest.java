@@ -64,7 +64,7 @@ class FrameDecoderTest {
 
     @Test
     void aStrangerCannotAskForALargeFrame() {
-        var channel = new EmbeddedChannel(new FrameDecoder(new FramePool(0)));
+        var channel = new EmbeddedChannel(new FrameDecoder(new FramePool(0), true));
         assertThatThrownBy(() -> channel.writeInbound(Unpooled.copyInt(1 << 20, 0)))
                 .isInstanceOf(CorruptedFrameException.class)
                 .hasMessageContaining("1048576 bytes");
@@ -96,7 +96,7 @@ class FrameDecoderTest {
     }
 
     private static List<Envelope> decode(byte[] stream, Random random) {
-        var channel = new EmbeddedChannel(new FrameDecoder(new FramePool(0)));
+        var channel = new EmbeddedChannel(new FrameDecoder(new FramePool(0), true));
         int at = 0;
         while (at < stream.length) {
             int count = Math.min(stream.length - at, 1 + random.nextInt(1 << random.nextInt(12)));

@@ -171,6 +171,26 @@ class TransportTest {
     }
 
     @Test
+    void aMessageThatIsDamagedOnItsWayEndsTheConnectionAndReachesNoActor() throws Exception {
+        TestNode node = start("test", null);
+        Probe receiver = node.spawn(Address.AGENT);
+        ByteBuf sound = Frames.encode(0, Address.AGENT, message(2));
+        // The sender's slot, and then each byte of the body.
+        for (int at = Frames.HEADER_BYTES - 3; at < sound.readableBytes(); at = Math.max(at + 1, Frames.HEADER_BYTES)) {
+            try (Socket socket = greeted(node)) {
+                write(socket, sound.copy().setByte(at, sound.getByte(at) ^ 1));
+                assertClosed(socket);
+            }
+        }
+
+        try (Socket socket = greeted(node)) {
+            write(socket, Frames.encode(0, Address.AGENT, message(7)));
+            assertThat(receiver.next().number()).isEqualTo(7);
+        }
+        sound.release();
+    }
+
+    @Test
     void aNewConnectionSilencesTheSendersOldOne() throws Exception {
         TestNode node = start("test", null);
         Probe receiver = node.spawn(Address.AGENT);

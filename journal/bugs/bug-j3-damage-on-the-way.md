@@ -1,0 +1,11 @@
+# J3: messages between nodes had no checksum
+
+**Found by** the independent reading of the journal, run by a model. [An earlier fix](bug-crash-an-id-that-is-not-utf8.md) had left seed 30 of `aMangledMessageStopsNoNode` unexplained.
+
+**Cause.** That seed still fails: two copies apply the claim with one key at different snapshots. The test changes a byte of one batch on its way to one copy, which stores and applies what it got. Of 150 seeds only that one fails, and none does if batches are spared. Without TLS, only TCP's 16 bits stood against that.
+
+**Fix.** Each message ends in a CRC-32C of its slots and body. A bad one closes the connection, which the sender takes as any other loss. The CRC has the form of a protobuf field, so 0.8.0 passes over it and no level is needed. A receiver demands it of every peer whose preface names this release or a later one, with TLS too, so that there is one path.
+
+**Cost.** Six bytes a message, and one pass over it at each end.
+
+**Test.** `TransportTest.aMessageThatIsDamagedOnItsWay…` flips a bit in each byte. It failed before. The simulation has no transport, so seed 30 stays outside its test.
