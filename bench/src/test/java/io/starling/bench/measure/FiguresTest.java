@@ -133,7 +133,7 @@ class FiguresTest {
 
     @Test
     void aFailedCountFailsTheRunUnderItsOwnName() {
-        var uncounted = new Verdict(Map.of(Sample.Kind.values()[0], 5L), Map.of(Finding.Kind.NO_CENSUS, 1L), -1);
+        var uncounted = new Verdict(Map.of(Sample.Kind.forNumber(0), 5L), Map.of(Finding.Kind.NO_CENSUS, 1L), -1);
         JsonNode figures = figures(uncounted, steady(10));
         assertThat(figures.get("wrong").asInt()).isZero();
         assertThat(Summary.of(figures)).endsWith("0 wrong. FAILED: the fleet could not be counted");
