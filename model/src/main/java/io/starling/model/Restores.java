@@ -91,6 +91,18 @@ public final class Restores {
                 .build();
     }
 
+    /** Whether an exported object is present by a report from before this snapshot, and has been written in its space. */
+    public static boolean wasPresentBefore(long snapshot, StoredObject held, long now) {
+        return held.getPlaced()
+                && held.getSourcesCount() == 0
+                && held.getReported() < snapshot
+                && (held.getExpires() == 0 || held.getExpires() > now);
+    }
+
+    public static boolean isMarked(StoredObject held) {
+        return held.getMarksCount() + held.getMarkFieldsCount() > 0;
+    }
+
     /** Whether a part's version is above that of the object's report, which may have none. */
     static boolean isAbove(StoredVersion version, StoredObject stored) {
         return (version.hasSeq() && !stored.hasSeq())

@@ -104,7 +104,18 @@ public final class Holdings {
 
     /** Up to when the space may have taken in other backups of the file's fleet without a trace, or 0. */
     public long unnotedUntil(String space, SavedSpace saved) {
-        return isOwn(space, saved) ? 0 : originOf(space).getUnnotedUntil();
+        SpaceOrigin origin = origins.get(space);
+        if (origin == null || isOwn(space, saved)) {
+            return 0;
+        }
+        return origin.hasUnnotedUntil() ? origin.getUnnotedUntil() : target.status.getSnapshot();
+    }
+
+    /** Whether the file is of another space, which has taken in a backup of this one. */
+    boolean returnsTo(String space, SavedSpace saved) {
+        return !isOwn(space, saved)
+                && saved.ancestors.stream()
+                        .anyMatch(new Lineage(descentOf(space).own())::covers);
     }
 
     private boolean isOwn(String space, SavedSpace saved) {

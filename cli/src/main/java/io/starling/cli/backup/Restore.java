@@ -52,11 +52,11 @@ public final class Restore {
                 "Left out %s: the cluster may have another object with its id",
                 "To put back an object in place of another, remove that, and run it again with --add-forgotten."),
         LACKING(
-                "Kept %s: it may be from an earlier backup, and this one lacks it, so it may have ended",
-                "Where the file lacks an object of an earlier backup, remove that if it has ended."),
+                "Kept %s: the file's fleet may have had it once, and the file lacks it, so it may have ended",
+                "Where the file lacks an object that its fleet once had, remove that if it has ended."),
         DISPUTED(
-                "Kept the marks of %s: the file has others from another cluster, which may be newer",
-                "Where two clusters have marked one object differently, check its marks and their fields."),
+                "Kept the cluster's version of %s: the file has other marks, tags or fields, which may be newer",
+                "Where two clusters have written one object differently, check it, and write what is right."),
         OLD_FENCE(
                 "Left out the fence %s: it may have been deleted after the backup",
                 "To put back fences that the cluster may have deleted, run it again with --add-forgotten."),
@@ -121,12 +121,16 @@ public final class Restore {
     /** See {@link Holdings#unnotedUntil}. */
     private final long unnotedUntil;
 
+    /** The file is another space's, and descends from this one. */
+    private final boolean returns;
+
     private Restore(
             StarlingClient client, SavedSpace saved, BackupFile.Summary backup, Holdings held, Set<Cause> overruled) {
         this.saved = saved;
         this.backup = backup;
         target = new Target(client.status().join());
         unnotedUntil = held.unnotedUntil(target.space.getName(), saved);
+        returns = held.returnsTo(target.space.getName(), saved);
         this.client = client;
         this.overruled = overruled;
     }
@@ -207,9 +211,17 @@ public final class Restore {
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
-        if (leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)
-                && (conclude() || beforeRecovery || unnotedUntil > 0)) {
-            nameLacking(beforeRecovery, progress);
+        if (leftOut.stream().anyMatch(each -> each.cause == Cause.INVALID)) {
+            // As the space's own, it ends no object, and only lets the fences meet those that it has not brought.
+            conclude(StoredObject.newBuilder()
+                    .setBackup(target.id)
+                    .setTarget(target.id)
+                    .build());
+        } else {
+            boolean doubtsOwn = conclude(withOrigin(StoredObject.getDefaultInstance())) || beforeRecovery || returns;
+            if (doubtsOwn || unnotedUntil > 0) {
+                nameLacking(doubtsOwn, progress);
+            }
         }
         if (standing != Outcome.DUPLICATE && !target.wrote(saved.id)) {
             saved.firstShards.unorderedFences().forEach(name -> leftOut.add(new LeftOut(Cause.REORDERED_FENCE, name)));
@@ -236,7 +248,10 @@ public final class Restore {
                 .setRevive(overruled.contains(Cause.FORGOTTEN))
                 .setOwn(own)
                 .setOutdated(standing == Outcome.CONFLICT || (old && (own || !target.isEmpty())));
-        return new RestoredFences(client.fences(), restore.build(), unnotedUntil, leftOut::add)
+        // A space that had only fences when it left 0.6.0 has no trace of that time, but the file's fleet has.
+        boolean mayHaveUnnotedFences = !own && saved.unnotedUntil > 0 && !overruled.contains(Cause.UNORDERED_SPACE);
+        long fencesUnnotedUntil = Math.max(unnotedUntil, mayHaveUnnotedFences ? backup.snapshot() : 0);
+        return new RestoredFences(client.fences(), restore.build(), fencesUnnotedUntil, leftOut::add)
                 .write(saved.fences, progress);
     }
 
@@ -246,28 +261,29 @@ public final class Restore {
         var tally = new Tally(client);
         send(
                 tally,
-                List.of(aboutBackup(Forget.newBuilder().setAsks(true))),
+                List.of(about(
+                        withOrigin(StoredObject.getDefaultInstance()),
+                        Forget.newBuilder().setAsks(true))),
                 (write, result) -> answer.complete(result.outcome()));
         tally.finish();
         return answer.join();
     }
 
-    private Write aboutBackup(Forget.Builder forget) {
+    private static Write about(StoredObject origin, Forget.Builder forget) {
         return Write.newBuilder()
                 .setOp(Write.Op.FORGET)
-                .setForget(forget.setGoneSeconds(Limits.TTL_SECONDS)
-                        .setRestored(withOrigin(StoredObject.getDefaultInstance())))
+                .setForget(forget.setGoneSeconds(Limits.TTL_SECONDS).setRestored(origin))
                 .build();
     }
 
     /** Tells every part of every shard that the backup is whole. Returns whether any has kept objects that may have ended. */
-    private boolean conclude() {
+    private boolean conclude(StoredObject origin) {
         var doubts = new AtomicBoolean();
         List<Integer> shards = IntStream.range(0, Shards.COUNT).boxed().toList();
         for (int part = 0; !shards.isEmpty(); part++) {
             var forget = Forget.newBuilder().setPart(part);
             List<Write> writes = shards.stream()
-                    .map(shard -> aboutBackup(forget.setShard(shard)))
+                    .map(shard -> about(origin, forget.setShard(shard)))
                     .toList();
             Queue<Integer> longer = new ConcurrentLinkedQueue<>();
             var tally = new Tally(client);
@@ -285,28 +301,27 @@ public final class Restore {
     }
 
     /** Names the objects that the file lacks, and that may be from backups or from a cluster which it descends from. */
-    private void nameLacking(boolean beforeRecovery, Consumer<String> progress) throws IOException {
+    private void nameLacking(boolean doubtsOwn, Consumer<String> progress) throws IOException {
         Lineage lineage = saved.lineage();
         Set<String> ids = new HashSet<>();
         Backups.scan(
                 client::export,
                 part -> part.getObjectsList().stream()
-                        .filter(each -> each.getPlaced() || isMarked(each))
+                        .filter(each -> each.getPlaced() || Restores.isMarked(each))
                         .filter(each -> !each.getSourcesList().contains(saved.id)
                                 && !each.getPartialSourcesList().contains(saved.id))
                         .filter(each -> lineage.doubtsAny(each.getSourcesList())
                                 || lineage.doubtsAny(each.getPartialSourcesList())
-                                || ((beforeRecovery || (unnotedUntil > 0 && each.getReported() <= unnotedUntil))
-                                        && wasPresentBefore(each))
-                                || (unnotedUntil > 0 && isMarked(each) && each.getSourcesCount() == 0))
+                                || ((doubtsOwn || (unnotedUntil > 0 && each.getReported() <= unnotedUntil))
+                                        && Restores.wasPresentBefore(
+                                                backup.snapshot(), each, target.status.getSnapshot()))
+                                || ((returns || unnotedUntil > 0)
+                                        && Restores.isMarked(each)
+                                        && each.getSourcesCount() == 0))
                         .forEach(each -> ids.add(each.getId())),
                 progress);
         saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
         ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
-    }
-
-    private static boolean isMarked(StoredObject object) {
-        return object.getMarksCount() + object.getMarkFieldsCount() > 0;
     }
 
     /** Nothing shows whether another cluster's snapshots or its clocks were right, unless the snapshots are still to come. */
@@ -317,14 +332,6 @@ public final class Restore {
                 && backup.snapshot() <= now
                 && object.getExpires() != 0
                 && (object.getExpires() > now) != (object.getExpires() - backup.clockGapMicros() > now);
-    }
-
-    /** Whether it is present by a report that this cluster took before the backup. */
-    private boolean wasPresentBefore(StoredObject object) {
-        return object.getPlaced()
-                && object.getSourcesCount() == 0
-                && object.getReported() < backup.snapshot()
-                && (object.getExpires() == 0 || object.getExpires() > target.status.getSnapshot());
     }
 
     private StoredObject.Builder dated(StoredObject stored) {

@@ -38,7 +38,7 @@ public final class SavedSpace {
     BackupId id = BackupId.getDefaultInstance();
     List<BackupId> ancestors = List.of();
 
-    /** It may descend from any backup before this snapshot, though its ancestors lack that. */
+    /** It may descend from any backup before this snapshot, though its ancestors lack that. Files from before 0.8.0 set no bound. */
     long unnotedUntil;
 
     private SavedSpace(Path file, Space space) {
@@ -93,7 +93,7 @@ public final class SavedSpace {
             if (trueName.equals(SpaceRules.DEFAULT)) {
                 saved.firstShards.settleOnDefault();
             }
-            saved.unnotedUntil = tellsAncestors.get() ? origin.getUnnotedUntil() : Long.MAX_VALUE;
+            saved.unnotedUntil = origin.hasUnnotedUntil() ? origin.getUnnotedUntil() : Long.MAX_VALUE;
             saved.ancestors = origin.getFormerList().stream()
                     .filter(former -> made < former.getRecovered())
                     .map(former ->

@@ -168,6 +168,9 @@ public final class RestoreCommand implements Callable<Integer> {
         if (addForgotten) {
             causes.add(Restore.Cause.FORGOTTEN);
         }
+        if (merge) {
+            causes.add(Restore.Cause.UNORDERED_SPACE);
+        }
         return causes;
     }
 

@@ -1,6 +1,7 @@
 package io.starling.cli.backup;
 
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.SpaceOrigin;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A backup file of given parts. */
 public final class HandMadeBackup {
@@ -16,15 +18,27 @@ public final class HandMadeBackup {
 
     /** Takes out of a backup all that release 0.6.0 did not write. */
     public static void makeOld(Path file) throws IOException {
-        List<ExportPart> parts = new ArrayList<>();
-        BackupFile.readRecords(file, (offset, encoded, part) -> {
-            var old = part.toBuilder().clearOrigins().clearDeletedFences();
+        rewrite(file, old -> {
+            old.clearOrigins().clearDeletedFences();
             for (StoredObject.Builder object : old.getObjectsBuilderList()) {
                 object.clearEndedMarks().clearEndedFields().clearLastRemoval().clearTies();
                 object.clearSources().clearPartialSources();
                 object.getVisitsBuilderList().forEach(StoredVisit.Builder::clearShard);
             }
-            parts.add(old.build());
+        });
+    }
+
+    /** The same for release 0.7.0. */
+    public static void makeSilentOnItsPast(Path file) throws IOException {
+        rewrite(file, part -> part.getOriginsBuilderList().forEach(SpaceOrigin.Builder::clearUnnotedUntil));
+    }
+
+    public static void rewrite(Path file, Consumer<ExportPart.Builder> change) throws IOException {
+        List<ExportPart> parts = new ArrayList<>();
+        BackupFile.readRecords(file, (offset, encoded, part) -> {
+            ExportPart.Builder changed = part.toBuilder();
+            change.accept(changed);
+            parts.add(changed.build());
         });
         Files.move(
                 write(file.getParent(), parts.toArray(ExportPart[]::new)), file, StandardCopyOption.REPLACE_EXISTING);

@@ -73,6 +73,39 @@ class OldBackupsTest {
         }
     }
 
+    /** The second cluster may have restored the first one's backup on 0.6.0, and a file of 0.7.0 would not say so. */
+    @Test
+    void soAreThoseOfTheReleaseAfterIt() throws Exception {
+        for (String each : List.of("before", "after")) {
+            try (var node = node(each + "-node")) {
+                report(node.client, each);
+                HandMadeBackup.makeSilentOnItsPast(save(node.client, each));
+            }
+        }
+        try (var node = node("target")) {
+            assertThat(restore(node, "before")).isZero();
+
+            assertThat(restore(node, "after")).isOne();
+            assertThat(ids(node.client)).containsExactly("before");
+
+            assertThat(restore(node, "after", "--merge")).isZero();
+        }
+    }
+
+    @Test
+    void aSpaceThatHadOnlyFencesNamesThoseThatAnOldFleetsBackupLacks() throws Exception {
+        try (var node = node("target");
+                var source = node("source")) {
+            node.client.fences().put(DEPOT).join();
+            restoreUnnoted(source, "lasting");
+            save(source.client, "later");
+
+            assertThat(run(node.client, "later", progress -> {}))
+                    .containsExactly(new LeftOut(Cause.LIVE_FENCE, "depot"));
+            assertThat(restore(node, "later", "--merge")).isZero();
+        }
+    }
+
     @Test
     void newBackupsOfTwoClustersAreMerged() throws Exception {
         for (String each : List.of("north", "south")) {

@@ -339,6 +339,43 @@ class RestoresTest {
     }
 
     @Test
+    void aMoveBackNamesAnObjectThatItLacksAndCannotProveEnded() throws Exception {
+        Path file = folder.resolve("backup");
+        try (var home = new FixtureNode(folder.resolve("home"));
+                var away = new FixtureNode(folder.resolve("away"))) {
+            home.client.write(Writes.update("gone", 1, 10, 50).build()).join();
+            Backups.save(home.client, file, progress -> {});
+            restore(away, file);
+            away.client.write(Writes.update("new", 1, 10, 50).build()).join();
+            Backups.save(away.client, file, progress -> {});
+            HandMadeBackup.rewrite(file, part -> part.getObjectsBuilderList().forEach(each -> each.setId("new")));
+            home.client
+                    .write(Writes.mark("gone", Mark.newBuilder().addAdd("late").setKey("1")))
+                    .join();
+            home.client.write(Writes.update("live", 1, 10, 50).build()).join();
+
+            assertThat(restore(home, file)).containsExactly(new LeftOut(Cause.LACKING, "gone"));
+        }
+    }
+
+    @Test
+    void aFileWithABadObjectStillHasItsFencesMeetTheSpacesOwn() throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            node.client.write(Writes.update("parked", 1, 10, 50).build()).join();
+            ExportPart fences = withFences(node.export().getSnapshot(), TOLL);
+            var objects = fences.toBuilder().clearFences();
+            objects.addObjectsBuilder().setId("bad").setPlaced(true);
+
+            assertThat(restore(node, HandMadeBackup.write(folder, objects.build(), fences)))
+                    .extracting(LeftOut::id)
+                    .containsExactly("bad");
+
+            assertThat(node.client.fences().members(TOLL.getName()).join().getMembersList())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void aBadObjectIsNamedAndStopsNoOther() throws Exception {
         ExportPart part = TextFormat.parse("""
                 snapshot:1 objects{id:'bad' placed:true}

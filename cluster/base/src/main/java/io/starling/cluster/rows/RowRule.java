@@ -71,7 +71,13 @@ public enum RowRule {
     ORIGINS_OF_EXPIRIES(7),
 
     /** A restore ends the waits that it names, at any fence and in any of an object's writes. */
-    ENDED_VISITS(7);
+    ENDED_VISITS(7),
+
+    /** A restore names every difference whose order it cannot prove, and replaces what its backup has seen of this space. */
+    PROVED_RESTORES(8),
+
+    /** The repeat of a write from before format 5 gets its first outcome, wherever the table can tell that. */
+    EARLY_REPEATS(8);
 
     final int since;
 

@@ -231,8 +231,10 @@ public final class Catalog {
 
     private Edition nextEdition(@Nullable Edition known, CommonRow row) {
         var edition = nextStored(known).setRow(bare(row));
-        return new Edition(
-                (row.hasRestore() ? edition.setSource(row.getRestore().getBackup()) : edition).build());
+        if (row.hasRestore()) {
+            edition.setSource(row.getRestore().getBackup()).setPrecedesObjects(level >= Level.EIGHT && row.hasPut());
+        }
+        return new Edition(edition.build());
     }
 
     private static CommonRow bare(CommonRow row) {

@@ -37,6 +37,9 @@ public final class Edition {
 
     public final boolean cross;
 
+    /** Whether a restore has put it, whose objects come after it. */
+    public final boolean precedesObjects;
+
     final long step;
     final long version;
     /** The backup that it is from. */
@@ -62,6 +65,7 @@ public final class Edition {
         snapshot = stored.getSnapshot();
         row = stored.getRow().toByteArray();
         source = stored.hasSource() ? stored.getSource() : null;
+        precedesObjects = stored.getPrecedesObjects();
         graves = stored.getGraves();
         name = nameOf(stored.getRow());
         space = SpacePrefix.spaceOf(name);
@@ -87,6 +91,11 @@ public final class Edition {
     /** Whether it is the fence's edition once so many have been made. */
     public boolean holdsAt(long count) {
         return serial <= count && count < until;
+    }
+
+    /** Whether its restore may yet replace a report of this snapshot, which it has then never met. */
+    public boolean mayOutdate(long reported) {
+        return precedesObjects && source != null && reported <= source.getSnapshot();
     }
 
     /** Whether a caller has put it over an earlier one, so that no backup knows of the visits that it begins. */
@@ -140,6 +149,7 @@ public final class Edition {
                     .setFence(fence)
                     .setStep(step)
                     .setSnapshot(snapshot)
+                    .setPrecedesObjects(precedesObjects)
                     .setRow(CommonRow.parseFrom(row));
             if (isGraves()) {
                 stored.setGraves(graves);

@@ -6,6 +6,9 @@ import java.util.OptionalLong;
 
 /** Has objects meet the editions and the deferred changes that they are behind with, in order, as the {@link Meter} allows. */
 final class Arrears {
+    /** Near more fences than this, to look whether an object must be judged costs about as much as to judge it. */
+    private static final int FEW_FENCES = 16;
+
     final Scan scan = new Scan();
     /** An object with any has no timers, since what is due depends on them. */
     final Deferrals deferrals = new Deferrals();
@@ -61,6 +64,11 @@ final class Arrears {
     private boolean isNearMore(int slot, long to, int fences) {
         read(slot);
         return estimates.countNear(to, fences) > fences;
+    }
+
+    /** It is cheap, and may err towards yes. */
+    boolean mayAwaitRestore(int slot) {
+        return isNearMore(slot, Judge.STAYS, FEW_FENCES) || estimates.awaitsRestore();
     }
 
     /** Notes that the object has to be judged as of now, unless no fence is near it. Returns whether it has. */

@@ -83,6 +83,24 @@ final class Estimates {
         return crossed.size();
     }
 
+    /** Whether it has yet to enter or leave a fence that a restore has put. */
+    boolean awaitsRestore() {
+        if (!object.isPresent(judge.snapshot)) {
+            return false;
+        }
+        for (int visit = judge.visits.first(object.slot); visit != Visits.NONE; visit = judge.visits.next(visit)) {
+            Edition edition = judge.editions.of(judge.visits.fence(visit), judge.seen);
+            if (edition != null && edition.precedesObjects && !object.isInside(edition, judge.snapshot)) {
+                return true;
+            }
+        }
+        Hits holding = judge.findHolding(object.state.lonE7, object.state.latE7, false);
+        holding.keepIf(
+                judge.editions,
+                edition -> edition.precedesObjects && judge.visits.find(object.slot, edition.fence) == Visits.NONE);
+        return holding.size() > 0;
+    }
+
     /** Whether its visit of the fence, or the lack of one, may be out of date. It has met the fence. */
     boolean mayEnterOrLeave(Edition fence) {
         if (!object.placed || !object.sharesSpace(fence)) {

@@ -52,6 +52,9 @@ final class Judge {
     /** From level 7 on, a change of a fence is like a move of its objects at that time: it begins and ends their waits to leave. */
     boolean editionsMove;
 
+    /** From level 8 on, a fence from a backup awaits the backup's objects. */
+    boolean editionsAwait;
+
     long snapshot;
     /** The time by which leaves are due, which stands while the cluster does not serve. Dwells go by the snapshot. */
     long served;
@@ -198,7 +201,9 @@ final class Judge {
     private void meetNext(Edition edition) {
         Edition last = edition.previous();
         int visit = exact ? visits.find(object.slot, edition.fence) : Visits.NONE;
-        if (visit == Visits.NONE || last == null) {
+        if (edition.mayOutdate(object.state.reported)) {
+            await(visit, last, edition);
+        } else if (visit == Visits.NONE || last == null) {
             meet(edition);
         } else if (hasLeftBetween(visit, last, edition)) {
             dwellIfDue(visit, last);
@@ -209,6 +214,26 @@ final class Judge {
         } else {
             changeChannel(visit, last, edition);
         }
+    }
+
+    /** The restore judges the object once it has come to it, or has ended. Only a channel's part of a visit cannot wait for that. */
+    private void await(int visit, @Nullable Edition last, Edition edition) {
+        if (visit == Visits.NONE) {
+            return;
+        } else if (last != null && !last.channel.equals(edition.channel)) {
+            leave(visit, last, Reason.FENCE, new Sighting(object.state, snapshot / 1000));
+        } else {
+            visits.setFlags(visit, visits.flags(visit) | flagsOf(edition));
+        }
+        unarmed = true;
+    }
+
+    /** For an object that was read again: whether it is the fence that has moved, while the object awaited its restore. */
+    private boolean hasAwaited(Edition edition) {
+        return edition.precedesObjects
+                && wasPlaced
+                && before.expires > snapshot
+                && placeOf(before) == placeOf(object.state);
     }
 
     /** An object that meets both editions late has had no timer for its wait, or for its expiry. */
@@ -427,7 +452,8 @@ final class Judge {
                     && wasPlaced
                     && before.expires > snapshot
                     && object.contains(edition, before.lonE7, before.latE7);
-            enter(edition, wasThere ? Reason.FILTER : Reason.MOVED, millis, hadReported ? 0 : Visits.FOUND_INSIDE);
+            Reason reason = wasThere ? Reason.FILTER : hasAwaited(edition) ? Reason.FENCE : Reason.MOVED;
+            enter(edition, reason, millis, hadReported && reason != Reason.FENCE ? 0 : Visits.FOUND_INSIDE);
         }
     }
 
@@ -440,9 +466,9 @@ final class Judge {
                 && (edition.leaveAfterMicros > 0 || object.contains(edition, object.state.lonE7, object.state.latE7))) {
             leave(visit, edition, Reason.FILTER, sighting);
         } else if (edition.leaveAfterMicros == 0) {
-            leave(visit, edition, Reason.MOVED, sighting);
+            leave(visit, edition, hasAwaited(edition) ? Reason.FENCE : Reason.MOVED, sighting);
         } else if (!visits.has(visit, Visits.LEAVING)) {
-            visits.setDeparture(visit, new Visits.Departure(wasThereUntil, sighting, false));
+            visits.setDeparture(visit, new Visits.Departure(wasThereUntil, sighting, hasAwaited(edition)));
             unarmed = true;
         }
     }

@@ -182,6 +182,7 @@ public final class TableFences {
         judge.events.snapshot = snapshot;
         judge.lookahead.clear();
         judge.exact = next.getLevel() >= Level.SIX;
+        judge.editionsAwait = next.getLevel() >= Level.EIGHT;
         judge.editionsMove = next.getLevel() >= Level.SEVEN;
         if (judge.exact) {
             judge.visited.onStep(arrears.deferrals.hasLeaps());
@@ -385,8 +386,9 @@ public final class TableFences {
             boolean decides = testimony.follows() && hasItsReport;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
-                boolean changed =
-                        restored || (decides && !continues && judge.object.isInside(visit.getKey(), judge.snapshot));
+                boolean changed = restored
+                        || (decides && !continues && judge.object.isInside(visit.getKey(), judge.snapshot))
+                        || (testimony.beginsVisits() && hasItsReport && !continues);
                 boolean begun = (ended || (changed && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
                 boolean adds = continues ? judge.object.isInside(visit.getKey(), judge.snapshot) : restored && !wasHere;
                 if (adds || begun || testimony.dates()) {
@@ -410,6 +412,13 @@ public final class TableFences {
                         .forEach(edition -> judge.endWait(edition, exported));
             }
             judge.rearm();
+        }
+    }
+
+    /** A restore has ended, so the object's place stands. It meets the restore's fences in a later turn, if it has not yet. */
+    public void onRestoreEnded(int slot) {
+        if (active && judge.editionsAwait && arrears.mayAwaitRestore(slot)) {
+            arrears.defer(slot, fleet.traits(slot));
         }
     }
 

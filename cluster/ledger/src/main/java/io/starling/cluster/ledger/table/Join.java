@@ -50,6 +50,21 @@ final class Join {
         return removal;
     }
 
+    Version ofTags() {
+        return ofTags;
+    }
+
+    Version ofFields() {
+        return ofFields;
+    }
+
+    /** Whether these are the fields of its reports. */
+    boolean hasJust(FieldSet others) {
+        return fields == null
+                ? table.fields.reported.hasJust(found, others)
+                : fields.toMessage().equals(others.toMessage());
+    }
+
     /** See {@link UnnotedRestores}. */
     boolean mayHaveUnnotedData() {
         return found != IdIndex.ABSENT && table.unnoted.until(table.spaces.of(found)) > 0;

@@ -157,6 +157,15 @@ final class LabelDraft {
                 && countHeld(filter.getNoneList()) == 0;
     }
 
+    Set<String> tags() {
+        return Set.copyOf(tags);
+    }
+
+    /** Whether it has a mark, or the trace of a mark or field. */
+    boolean knowsNames() {
+        return !marks.isEmpty() || !allEnded().isEmpty() || !droppedFields.isEmpty();
+    }
+
     int markCount() {
         return marks.size();
     }

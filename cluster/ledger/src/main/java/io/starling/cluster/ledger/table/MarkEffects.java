@@ -54,12 +54,31 @@ final class MarkEffects {
             }
             answer(table, mark, verdict, table.snapshot);
         } else if (first.operation() == MarkKeys.ANY_OPERATION && row.follows(RowRule.BARE_KEYS_ARE_UNKNOWN)) {
-            exceptions.give(Outcome.UNKNOWN, 0);
+            if (row.follows(RowRule.EARLY_REPEATS) && holdsFor(first, table, found, row, mark)) {
+                answer(table, mark, new Verdict(first.outcome(), Reason.FILTER, ObjectState.NEVER), first.snapshot());
+            } else {
+                exceptions.give(Outcome.UNKNOWN, 0);
+            }
         } else if (keyed.isRetryOf(first)) {
             answer(table, mark, new Verdict(first.outcome(), first.reason(), keyed.expiryOf(first)), first.snapshot());
         } else {
             exceptions.invalid(RowResult.Fault.KEY_REUSED);
         }
+    }
+
+    /** A key of format 1 does not tell its mark. Returns whether its outcome is true of this one, be that the retry or another. */
+    private static boolean holdsFor(MarkKeys.FirstUse first, Table table, int found, Row row, Mark mark) {
+        if (!mark.getHolder().isEmpty() || row.ttlMicros != 0 || FieldRules.changesFields(mark)) {
+            return false; // That format had none of these.
+        }
+        var labels = new LabelDraft(table.labels(found));
+        return switch (first.outcome()) {
+            case APPLIED ->
+                labels.heldBy("").containsAll(mark.getAddList())
+                        && mark.getDropList().stream().noneMatch(labels.holders()::containsKey);
+            case CONFLICT -> mark.hasCondition();
+            default -> labels.markCount() + mark.getAddCount() - mark.getDropCount() > Limits.TAGS;
+        };
     }
 
     private void answer(Table table, Mark mark, Verdict verdict, long snapshot) {
@@ -160,6 +179,7 @@ final class MarkEffects {
             }
         }
         int slot = table.slotFor(found, row, bytes);
+        table.noteOwnWrite(slot);
         boolean otherFields = FieldRules.changesFields(mark) && fields.saveTo(table.fields.marked, slot);
         if (table.setLabels(slot, after) || otherFields) {
             table.tellLabels(slot, table.snapshot, watcher);

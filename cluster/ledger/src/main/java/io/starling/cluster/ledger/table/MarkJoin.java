@@ -17,20 +17,27 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins an object's marks and their fields with those of a backup, name by name. What this cluster has written stays. What an earlier
  * backup brought gives way to a later one.
  */
 final class MarkJoin {
-    /** The backup says otherwise of some name, and may be the newer. */
+    /** The verdict on rows below level 8, which must stay as it is. Later ones go by {@link Differences}. */
     boolean disputed;
+
+    /** False if some mark keeps an expiry that may be outdated. */
+    boolean expiriesAgree;
 
     private final Table table;
     private final Join join;
     private final StoredObject stored;
     private final Standing standing;
     private final Losses.Rank rank;
+
+    /** Null below level 8. */
+    private final @Nullable Kinship kinship;
 
     /** The marks with their holders, or the fields with their values. The first four are views of the object's. */
     private record Names(
@@ -49,12 +56,19 @@ final class MarkJoin {
         }
     }
 
-    MarkJoin(Table table, Join join, StoredObject stored, Standing standing, Losses.Rank rank) {
+    MarkJoin(
+            Table table,
+            Join join,
+            StoredObject stored,
+            Standing standing,
+            Losses.Rank rank,
+            @Nullable Kinship kinship) {
         this.table = table;
         this.join = join;
         this.stored = stored;
         this.standing = standing;
         this.rank = rank;
+        this.kinship = kinship;
     }
 
     /**
@@ -111,8 +125,9 @@ final class MarkJoin {
         }
         Set<String> marksBefore = giveWay(marks, labels);
         Set<String> fieldsBefore = giveWay(values, labels);
-        boolean expiriesAgree = joinExpiries(marks, labels);
-        disputed = (standing.isNews() || from.sources.backups().contains(stored.getBackup()))
+        expiriesAgree = joinExpiries(marks, labels);
+        disputed = kinship == null
+                && (standing.isNews() || from.sources.backups().contains(stored.getBackup()))
                 && (!expiriesAgree
                         || isDisputed(marks, left.getMarkHoldersMap().keySet())
                         || isDisputed(values, Set.of())
@@ -220,9 +235,10 @@ final class MarkJoin {
         MarkClock clock = table.markClock;
         long downSince = clock.downMicros() - clock.downMicrosBefore(BackupTimes.exported(stored));
         boolean agree = true;
+        boolean ownAreNewer = kinship == null ? !stemsFromHere() : kinship.precedesOwnWrites();
         for (String name : marks.saved.keySet()) {
             boolean own = marks.own.contains(name);
-            if (marks.differs(name) || (own && !stemsFromHere() && !marks.unsure.contains(name))) {
+            if (marks.differs(name) || (own && ownAreNewer && !marks.unsure.contains(name))) {
                 continue;
             }
             String holder = stored.getMarkHoldersOrDefault(name, "");

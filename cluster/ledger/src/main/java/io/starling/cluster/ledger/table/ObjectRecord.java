@@ -62,6 +62,8 @@ final class ObjectRecord {
 
     static final int ID = 60;
 
+    private static final int EARLY_MOST_SPEED = 70_000_000;
+
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -216,14 +218,19 @@ final class ObjectRecord {
         return state() == PLACED && lonE7() == otherLonE7 && latE7() == otherLatE7;
     }
 
-    /** Whether it has this report's place, motion and time to live. */
-    boolean holdsReport(Row row) {
+    /**
+     * Whether it has this report's place, motion and time to live.
+     *
+     * @param early it is from before format 5, so it does not show whether it came with tags, and its speed may have been cut
+     */
+    boolean holdsReport(Row row, boolean early) {
         long expires = getLong(EXPIRES);
         return isPlacedAt(row.lonE7, row.latE7)
-                && row.speedMicros == (speedMicros() < 0 ? ObjectState.NO_SPEED : speedMicros())
+                && (row.speedMicros == (speedMicros() < 0 ? ObjectState.NO_SPEED : speedMicros())
+                        || (early && speedMicros() == EARLY_MOST_SPEED && row.speedMicros > EARLY_MOST_SPEED))
                 && row.headingE7 == getInt(HEADING)
                 && row.ttlMicros == (expires == ObjectState.NEVER ? 0 : expires - taken(page, at))
-                && row.hasPayload == !isBehind(TAGS_BEHIND)
+                && (early || row.hasPayload == !isBehind(TAGS_BEHIND))
                 && row.hasFields == cameWithFields(page, at);
     }
 

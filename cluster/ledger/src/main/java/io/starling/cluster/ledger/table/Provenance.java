@@ -40,6 +40,9 @@ final class Provenance {
     /** Whether an object with sources has had a mark here. */
     boolean marked;
 
+    /** Whether the last backup with news of it was named, as a repeat of that must be. */
+    boolean disputed;
+
     /** Claims that a backup may have, and that their holders have released or renewed here. */
     final List<Claim> settled;
 
@@ -53,6 +56,7 @@ final class Provenance {
         unsureFields = new TreeSet<>(restored.getUnsureFieldsList());
         restored.getExpiryOriginsList().forEach(each -> expiryOrigins.put(each.getName(), each.getBackup()));
         marked = restored.getMarked();
+        disputed = restored.getDisputed();
         settled = new ArrayList<>(record.getSettledList());
     }
 
@@ -62,6 +66,15 @@ final class Provenance {
 
     boolean isOwnField(String name) {
         return sources.isEmpty() || ownFields.contains(name);
+    }
+
+    /** All that this cluster has written is in that backup of its own, and counts as having come from there. */
+    void disown(BackupId backup) {
+        sources = sources.with(Lineage.of(backup));
+        ownMarks.clear();
+        ownFields.clear();
+        settled.clear();
+        marked = false;
     }
 
     /** A backup of the cluster that set a mark's expiry, if that is another one and known. */
@@ -90,7 +103,8 @@ final class Provenance {
                     .addAllOwnFields(ownFields)
                     .addAllUnsureMarks(Sets.intersection(unsureMarks, ownMarks))
                     .addAllUnsureFields(Sets.intersection(unsureFields, ownFields))
-                    .setMarked(marked);
+                    .setMarked(marked)
+                    .setDisputed(disputed);
             expiryOrigins.forEach((name, backup) -> record.getRestoredBuilder()
                     .addExpiryOriginsBuilder()
                     .setName(name)

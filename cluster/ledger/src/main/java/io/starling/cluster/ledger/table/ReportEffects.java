@@ -125,9 +125,10 @@ final class ReportEffects {
 
     private static boolean repeats(Table table, int slot, Row row, byte[] bytes) {
         ObjectRecord record = table.pages.record(slot);
+        boolean early = row.follows(RowRule.EARLY_REPEATS) && record.applied() < table.horizon.untracedUntil();
         return record.compareTo(row.epoch, row.seq) == 0
                 && (row.follows(RowRule.FIRST_STAYS)
-                        ? record.holdsReport(row) && hasFixTimeOf(table, slot, row)
+                        ? record.holdsReport(row, early) && hasFixTimeOf(table, slot, row)
                         : record.isPlacedAt(row.lonE7, row.latE7))
                 && !changesTags(table, table.labelsNumber(slot), row, bytes)
                 && !changesFields(table, slot, row);
@@ -182,6 +183,7 @@ final class ReportEffects {
         boolean shows = join.saveParts(slot);
         join.saveVersions(slot);
         table.pages.record(slot).setRestored(false);
+        table.noteOwnWrite(slot);
         if (shows) {
             table.tellLabels(slot, table.snapshot, watcher);
         }

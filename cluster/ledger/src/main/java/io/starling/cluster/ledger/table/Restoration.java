@@ -8,6 +8,7 @@ import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.fences.Testimony;
 import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowRule;
+import io.starling.model.SpacePrefix;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one object of a backup back, from level 6 on. */
@@ -45,6 +46,9 @@ final class Restoration {
 
     private final Testimony testimony;
 
+    /** Whether it puts back what the space had once, which counts as its own writes. */
+    private final boolean revives;
+
     /** Works out the result, and changes nothing. The row's id is in the bytes, and has this slot or {@link IdIndex#ABSENT}. */
     Restoration(
             Table table, int found, Row row, byte[] bytes, StoredObject stored, Standing standing, Losses.Rank rank) {
@@ -70,15 +74,20 @@ final class Restoration {
         boolean datesVisits = standing == Standing.KNOWN
                 ? stored.getEarlierVisits() || stored.getRevive()
                 : !mayHaveEnded && (standing.isNews() || rank.outdates() > 0 || !stored.hasBackup());
-        boolean hasLaterVisits = standing == Standing.KNOWN && wasRestored && followsItsOtherBackups();
+        Kinship kinship = row.follows(RowRule.PROVED_RESTORES)
+                ? new Kinship(table, SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength), stored)
+                : null;
+        boolean hasLaterVisits = (standing == Standing.KNOWN && wasRestored && followsItsOtherBackups())
+                || (kinship != null && kinship.returns());
         testimony = new Testimony(
                 mayHaveEnded || !held.equals(Version.NONE),
                 datesVisits || hasLaterVisits,
                 anew || hasLaterVisits || (standing == Standing.OWN && rank.outdates() > 0),
-                standing == Standing.OWN);
+                standing == Standing.OWN && !hasLaterVisits,
+                kinship != null && (hasLaterVisits || (datesVisits && standing.isNews())));
 
         var tried = new Join(table, found);
-        boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));
+        boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank, kinship));
         boolean another = !anew && (mayBeTheNext || isOfAnotherObject(mayHaveEnded));
         takes = !another && (!mayHaveEnded || stored.getRevive());
         boolean harms = tried.shows() || ((isNewer || mayBeTheNext) && (stored.getPlaced() || table.isPresent(found)));
@@ -88,15 +97,17 @@ final class Restoration {
         if (!takes && harms) {
             verdict = another && stored.hasBackup() ? Verdict.REUSED : Verdict.FORGOTTEN;
         } else {
-            var marks = new MarkJoin(table, join, stored, standing, rank);
+            var marks = new MarkJoin(table, join, stored, standing, rank, kinship);
             boolean whole = marks.run(standing.isOutdated()
                     || (standing.isNews() && mayPrecedeAnUnnotedBackup(held))
                     || (standing != Standing.LATER
                             && RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.NONE)));
-            verdict = !whole
-                    ? Verdict.MARKS_LEFT_OUT
-                    : marks.disputed || (takes && outlasts) ? Verdict.DISPUTED : Verdict.JOINED;
+            boolean disputed = kinship == null
+                    ? marks.disputed || (takes && outlasts)
+                    : dispute(new Differences(table, found, join, stored, kinship), standing, marks.expiriesAgree);
+            verdict = !whole ? Verdict.MARKS_LEFT_OUT : disputed ? Verdict.DISPUTED : Verdict.JOINED;
         }
+        revives = !standing.isNews() && (join.shows() || (moves && (stored.getPlaced() || table.isPresent(found))));
         noteBackup();
     }
 
@@ -118,6 +129,9 @@ final class Restoration {
 
     /** The object's fences have been told that it will change. */
     void save(int slot, RestoreEffects effects, @Nullable ShardWatcher watcher) {
+        if (revives) {
+            table.ownWrites.add(table.spaces.of(slot), 0, table.snapshot);
+        }
         if (moves && !isNewer) {
             table.horizon.add(row, record(), record().applied(), table.slots);
         }
@@ -144,6 +158,18 @@ final class Restoration {
         if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {
             table.fences.afterRestore(slot, stored, testimony);
         }
+    }
+
+    /** Returns whether the joined object is to be named, and notes that in it. */
+    private boolean dispute(Differences differences, Standing standing, boolean expiriesAgree) {
+        if (!differences.count(standing)) {
+            return false;
+        }
+        boolean disputed = !expiriesAgree || !differences.areProved(found == IdIndex.ABSENT || moves || isStored());
+        var labels = new LabelDraft(join.labels);
+        labels.provenance.disputed = disputed;
+        join.labels = labels.build();
+        return disputed;
     }
 
     /** Fences begin and end visits without a write, so such a backup can have news of an object that is known. */
@@ -229,10 +255,19 @@ final class Restoration {
                 && table.isPresent(found)
                 && (!stored.getPlaced() || RestoreEffects.expires(stored) <= table.snapshot);
         boolean hasOnlyEnds = !stored.hasSeq() && stored.getEndedMarksCount() + stored.getEndedFieldsCount() > 0;
-        if (vanishes || (hasOnlyEnds && !table.isPresent(found))) {
+        if (vanishes || isBackdated() || (hasOnlyEnds && !table.isPresent(found))) {
             labels.keepFrom(table.snapshot);
         }
         join.labels = labels.build();
+    }
+
+    /** Whether an object that has left would seem to have done so sooner. Its slot must stay as long as results and handles may name it. */
+    private boolean isBackdated() {
+        long gone = !stored.hasSeq() ? 0 : stored.getPlaced() ? RestoreEffects.expires(stored) : stored.getReported();
+        return moves
+                && row.follows(RowRule.PROVED_RESTORES)
+                && found != IdIndex.ABSENT
+                && gone < Math.min(record().goneSince(), table.snapshot);
     }
 
     private ObjectRecord record() {

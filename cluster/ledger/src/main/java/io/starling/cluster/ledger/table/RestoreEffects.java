@@ -16,7 +16,10 @@ import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowRule;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What it means to put back an exported object or key. */
@@ -45,6 +48,10 @@ final class RestoreEffects {
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());
         } else if (row.follows(RowRule.BACKUPS_JOIN)) {
+            if (!handOver(table, found, row, stored)) {
+                exceptions.refuse();
+                return;
+            }
             Standing standing = Standing.of(
                     stored,
                     new LabelDraft(table.labels(found)).provenance,
@@ -58,6 +65,20 @@ final class RestoreEffects {
             merge(table, found, row, bytes, stored, rank);
         }
         table.fences.afterRestore(table.index.find(bytes, row.idOffset, row.idLength), stored, Testimony.UNORDERED);
+    }
+
+    /** See {@link Kinship#asOfStem}. Returns false if the table has no room to note that. */
+    private static boolean handOver(Table table, int found, Row row, StoredObject stored) {
+        if (found == IdIndex.ABSENT || !row.follows(RowRule.PROVED_RESTORES)) {
+            return true;
+        }
+        var kinship = new Kinship(table, table.spaces.of(found), stored);
+        Optional<LabelSet> labels = kinship.asOfStem(found);
+        boolean fits = labels.isEmpty() || Growth.allows(table, found, row, labels.get(), 0);
+        if (fits) {
+            labels.ifPresent(noted -> kinship.handOver(found, noted));
+        }
+        return fits;
     }
 
     private void join(Table table, int found, Row row, byte[] bytes, Restoration restoration) {
@@ -110,12 +131,13 @@ final class RestoreEffects {
         }
         boolean doubts = false;
         long from = Integer.toUnsignedLong(forget.getPart()) * Table.PART_SLOTS;
-        for (long each = from; each < Math.min(table.slots, from + Table.PART_SLOTS); each++) {
-            int slot = (int) each;
-            if (table.freeSlots.get(slot) || table.spaces.of(slot) != space) {
-                continue;
-            }
-            Standing standing = standingOfLack(nothing, table, slot);
+        int[] slots = LongStream.range(from, Math.min(table.slots, from + Table.PART_SLOTS))
+                .mapToInt(Math::toIntExact)
+                .filter(slot -> !table.freeSlots.get(slot) && table.spaces.of(slot) == space)
+                .toArray();
+        for (int slot : slots) {
+            handOver(table, slot, row, nothing); // Without room for that, the command names the object.
+            Standing standing = standingOfLack(nothing, table, slot, row);
             doubts |= standing == Standing.PERHAPS_LATER;
             if (standing != Standing.LATER) {
                 continue;
@@ -128,6 +150,7 @@ final class RestoreEffects {
             new Restoration(table, slot, row, bytes, ended, Standing.LATER, table.losses.rank(ended, table.markClock))
                     .save(slot, this, watcher);
         }
+        Arrays.stream(slots).forEach(table.fences::onRestoreEnded);
         if (!Lineage.of(nothing.getTarget()).covers(nothing.getBackup())) {
             table.spaces.addAncestors(space, Standing.lineageOf(nothing));
         }
@@ -145,11 +168,17 @@ final class RestoreEffects {
     }
 
     /** It is known unless the backup lacks the object. */
-    private static Standing standingOfLack(StoredObject backup, Table table, int slot) {
+    private static Standing standingOfLack(StoredObject backup, Table table, int slot, Row row) {
         Provenance from = new LabelDraft(table.labels(slot)).provenance;
-        return from.seenIn.covers(backup.getBackup())
+        Standing standing = from.seenIn.covers(backup.getBackup())
                 ? Standing.KNOWN
                 : Standing.of(backup, from, Lineage.NONE, table.losses);
+        // It has been written here, but nothing shows that this came after its end there.
+        boolean isUnproved = row.follows(RowRule.PROVED_RESTORES)
+                && table.isPresent(slot)
+                && !table.pages.record(slot).isRestored()
+                && table.pages.record(slot).applied() < backup.getBackup().getSnapshot();
+        return standing == Standing.LATER && isUnproved ? Standing.PERHAPS_LATER : standing;
     }
 
     /** As {@link #restoreReport}, but a backup without a report takes the stored one away. */

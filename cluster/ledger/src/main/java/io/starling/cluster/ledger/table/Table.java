@@ -49,6 +49,7 @@ public final class Table implements ShardWatcher.Contents {
     final Horizon horizon = new Horizon();
     final Losses losses = new Losses();
     final UnnotedRestores unnoted = new UnnotedRestores();
+    final OwnWrites ownWrites = new OwnWrites();
     final IdIndex index;
     final LabelSetPool labelSets;
     final MarkKeys keys;
@@ -154,6 +155,8 @@ public final class Table implements ShardWatcher.Contents {
         markClock = markClock.after(fences.upSince(), next);
         fences.onStep(last, next, markClock.timeAt(next.getSnapshot()), markClock.downMicros());
         keys.onStep(last, next, markClock);
+        unnoted.onStep(next, ids > 0);
+        ownWrites.onStep(next, ids > 0);
         clockGapMicros = next.getClockGapMicros();
     }
 
@@ -313,6 +316,11 @@ public final class Table implements ShardWatcher.Contents {
         if (watcher != null && lonE7 != ABSENT) {
             watcher.placed(key(slot), true, true, lonE7, latE7(slot));
         }
+    }
+
+    /** See {@link OwnWrites}. */
+    void noteOwnWrite(int slot) {
+        ownWrites.add(spaces.of(slot), snapshot, snapshot);
     }
 
     /** Comes before every change of a record that is in use. */

@@ -65,7 +65,7 @@ public final class TableImage implements AutoCloseable {
         labelParts = (labels.size() + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = table.markClock
-                .addTo(table.unnoted.addTo(ImageHead.newBuilder()))
+                .addTo(table.unnoted.addTo(table.ownWrites.addTo(ImageHead.newBuilder())))
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
                 .setClonedFrom(table.clonedFrom)
@@ -260,6 +260,7 @@ public final class TableImage implements AutoCloseable {
         table.spaces.loadAncestors(head.getAncestorsList());
         table.losses.all.addAll(head.getLostList());
         table.unnoted.load(head);
+        table.ownWrites.load(head);
         table.keys.clock.load(head);
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();

@@ -148,16 +148,24 @@ public final class TableSpaces {
     private void sweep(int slot, Step next, Applier applier) {
         long snapshot = next.getSnapshot();
         ObjectRecord record = table.pages.record(slot);
+        // A restore may have backdated the removal.
+        long gone = Math.max(
+                record.applied(),
+                next.getLevel() >= Level.EIGHT ? table.labels(slot).keptFrom() : 0);
         if (record.state() != ObjectRecord.REMOVED) {
             table.snapshot = snapshot;
             applier.erase(table, slot);
-        } else if (record.applied() < snapshot - GONE_MICROS && !table.fences.isVisiting(slot)) {
+        } else if (gone < snapshot - GONE_MICROS && !table.fences.isVisiting(slot)) {
             table.snapshot = snapshot;
             if (next.getLevel() >= Level.SEVEN) {
-                clearedThrough = Math.max(clearedThrough, record.applied());
+                clearedThrough = Math.max(clearedThrough, gone);
             }
             table.setLabels(slot, LabelSet.EMPTY);
+            int space = of(slot);
             table.free(slot);
+            if (!ids.containsKey(space)) {
+                table.ownWrites.forget(space);
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowRule;
 import io.starling.cluster.wire.ImageHead;
+import io.starling.cluster.wire.Step;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,6 +16,14 @@ final class UnnotedRestores {
     private boolean noting;
     private long until;
     private final Map<Integer, Long> bySpace = new TreeMap<>();
+
+    /** Below level 8, a quiet table stays in doubt until its next entry. */
+    void onStep(Step next, boolean hasIds) {
+        if (!noting && hasIds && next.getLevel() >= Level.EIGHT) {
+            noting = true;
+            until = next.getSnapshot();
+        }
+    }
 
     /** Comes before each entry. */
     void begin(Row row, Table table) {

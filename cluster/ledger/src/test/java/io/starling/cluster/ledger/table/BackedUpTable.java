@@ -7,13 +7,14 @@ import com.google.common.collect.Maps;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.catalog.CatalogImage;
-import io.starling.cluster.wire.CommonRow;
+import io.starling.model.FenceRules;
 import io.starling.model.Restores;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class BackedUpTable {
     private long cluster;
     private final long[] clock;
 
-    record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects, Set<String> fences) {}
+    record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects, List<FenceOp> fences) {}
 
     BackedUpTable() {
         cluster = 1;
@@ -89,7 +90,11 @@ final class BackedUpTable {
         }
     }
 
-    private List<StoredObject> objects() {
+    long now() {
+        return clock[0];
+    }
+
+    List<StoredObject> objects() {
         try (TableImage image = steps.rows.table.image()) {
             return IntStream.range(0, image.slots())
                     .mapToObj(slot -> image.exported(slot, clock[0]))
@@ -98,16 +103,33 @@ final class BackedUpTable {
         }
     }
 
-    /** Those with a wait. Tables that have a name in common have put the same fence. */
-    private Set<String> fences() {
+    /** Its puts and deletions. */
+    List<FenceOp> fences() {
         CatalogImage all = steps.rows.table.fences.definitions();
         return IntStream.range(0, all.slots())
                 .mapToObj(slot -> all.rows(slot, clock[0]))
                 .flatMap(List::stream)
-                .map(CommonRow::getPut)
-                .filter(fence -> fence.getLeaveAfterSeconds() > 0)
-                .map(Fence::getName)
-                .collect(Collectors.toSet());
+                .map(row -> row.hasPut()
+                        ? FenceOp.newBuilder().setPut(row.getPut()).build()
+                        : FenceOp.newBuilder().setDelete(row.getDelete()).build())
+                .toList();
+    }
+
+    /** Comes before {@link #restore}. Returns the fences that it names. */
+    Set<String> restoreFences(Backup backup) {
+        var restore = FenceRestore.newBuilder()
+                .setBackup(backup.id)
+                .addAllAncestors(backup.ancestors)
+                .setTarget(id(Long.MAX_VALUE))
+                .setOwn(backup.id.getOrigin() == cluster);
+        Set<String> named = new TreeSet<>();
+        for (FenceOp op : backup.fences) {
+            take(List.of(op.toBuilder().setRestore(restore).build()), List.of());
+            if (steps.results.get(0).getOutcome() == Outcome.CONFLICT) {
+                named.add(FenceRules.name(op));
+            }
+        }
+        return named;
     }
 
     /** Returns the ids that it names. */
@@ -121,11 +143,17 @@ final class BackedUpTable {
                 .build();
         Set<String> named = new TreeSet<>();
         Map<String, StoredObject> held = Maps.uniqueIndex(objects(), StoredObject::getId);
+        // Tables that have a name in common have put the same fence.
+        Set<String> patient = backup.fences.stream()
+                .map(FenceOp::getPut)
+                .filter(fence -> fence.getLeaveAfterSeconds() > 0)
+                .map(Fence::getName)
+                .collect(Collectors.toSet());
         for (StoredObject saved : backup.objects) {
             List<String> visited =
                     held.getOrDefault(saved.getId(), StoredObject.getDefaultInstance()).getVisitsList().stream()
                             .map(StoredVisit::getFence)
-                            .filter(backup.fences::contains)
+                            .filter(patient::contains)
                             .toList();
             StoredObject object = Restores.withEndedVisits(saved, visited);
             for (Write write :
@@ -142,7 +170,21 @@ final class BackedUpTable {
         take(
                 List.of(),
                 List.of(Write.newBuilder().setOp(Write.Op.FORGET).setForget(end).build()));
+        named.addAll(lacking(backup, steps.outcomes.get(0) == Outcome.CONFLICT));
         return named;
+    }
+
+    private List<String> lacking(Backup backup, boolean doubts) {
+        boolean returns = backup.id.getOrigin() != cluster
+                && backup.ancestors.stream().anyMatch(stem -> stem.getOrigin() == cluster);
+        return objects().stream()
+                .filter(held ->
+                        ((returns || doubts) && Restores.wasPresentBefore(backup.id.getSnapshot(), held, clock[0]))
+                                || (returns && Restores.isMarked(held) && held.getSourcesCount() == 0))
+                .map(StoredObject::getId)
+                .filter(id ->
+                        backup.objects.stream().noneMatch(saved -> saved.getId().equals(id)))
+                .toList();
     }
 
     Set<String> restoreWithForgotten(Backup backup) {

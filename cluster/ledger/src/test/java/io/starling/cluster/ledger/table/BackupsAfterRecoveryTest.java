@@ -8,7 +8,6 @@ import io.starling.cluster.ledger.table.BackedUpTable.Backup;
 import io.starling.model.Restores;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores across a break in a cluster's history. */
 class BackupsAfterRecoveryTest {
@@ -110,9 +109,6 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K63: a table notes the upgrade only at its next write",
-            withExceptions = AssertionError.class)
     void aLateFirstWriteAfterTheUpgradeCastsNoDoubtOnEarlierBackups() {
         second.steps.rows.format = 5;
         second.write(REPORT + 1);

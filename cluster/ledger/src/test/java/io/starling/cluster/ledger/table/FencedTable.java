@@ -88,9 +88,9 @@ final class FencedTable {
     }
 
     private static CommonRow row(FenceOp op) {
-        return (op.hasPut()
-                        ? CommonRow.newBuilder().setPut(op.getPut())
-                        : CommonRow.newBuilder().setDelete(op.getDelete()))
-                .build();
+        CommonRow.Builder row = op.hasPut()
+                ? CommonRow.newBuilder().setPut(op.getPut())
+                : CommonRow.newBuilder().setDelete(op.getDelete());
+        return (op.hasRestore() ? row.setRestore(op.getRestore()) : row).build();
     }
 }

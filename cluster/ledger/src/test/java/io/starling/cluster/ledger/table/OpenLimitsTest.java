@@ -1,6 +1,8 @@
 package io.starling.cluster.ledger.table;
 
 import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.CONFLICT;
+import static io.starling.api.v1.Outcome.DUPLICATE;
 import static io.starling.api.v1.Outcome.INVALID;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
 import static io.starling.api.v1.Outcome.UNKNOWN;
@@ -10,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.rows.GrowthLimit;
 import io.starling.model.WriteRules;
 import java.util.List;
@@ -27,12 +30,32 @@ class OpenLimitsTest {
     private final TestTable table = new TestTable();
 
     @Test
-    void aKeyOfFormatOneAnswersForNoOperation() {
-        markInFormatOne("add:'claimed' key:'ride'");
+    void aKeyOfFormatOneAnswersOnlyForWhatTheObjectShows() {
+        String claim = "add:'claimed' condition{none:'claimed'} key:";
+        markInFormatOne(claim + "'ride'");
+        long applied = table.snapshot;
+        markInFormatOne(claim + "'rival'");
 
-        assertThat(table.write(MARK + "mark{add:'banned' key:'ride'}", MARK + "mark{add:'claimed' key:'ride'}"))
-                .containsExactly(UNKNOWN, UNKNOWN);
+        assertThat(table.results(MARK + "mark{" + claim + "'ride'}")).containsExactly(Result.of(APPLIED, applied));
+        assertThat(table.write(
+                        MARK + "mark{" + claim + "'rival'}",
+                        MARK + "mark{add:'banned' key:'ride'}",
+                        MARK + "mark{drop:'claimed' key:'ride'}",
+                        MARK + "ttl_seconds:5 mark{add:'claimed' key:'ride'}",
+                        MARK + "mark{add:'banned' key:'rival'}"))
+                .containsExactly(CONFLICT, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN);
         assertThat(table.object("car").getMarksList()).containsExactly("claimed");
+    }
+
+    @Test
+    void theRepeatOfAReportOfAnEarlyFormatIsADuplicate() {
+        table.format = 4;
+        table.write(REPORT + "1 speed:70");
+        table.format = Level.ofThisRelease();
+
+        assertThat(table.write(REPORT + "1 speed:70", REPORT + "1 speed:300", REPORT + "1 speed:9"))
+                .containsExactly(DUPLICATE, DUPLICATE, SUPERSEDED);
+        assertThat(table.write(REPORT + "2 speed:70", REPORT + "2 speed:300")).containsExactly(APPLIED, SUPERSEDED);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,8 +63,91 @@ class RestoredBackupsTest {
         assertThat(second.restore(first.backup())).isEmpty();
         assertThat(second.object("car").getMarkHoldersMap()).containsValue("b");
         second.write(release("b"));
-        assertThat(second.restore(first.backup())).isEmpty();
+        assertThat(second.restore(first.backup()))
+                .as("its holder may have claimed it anew there")
+                .containsExactly("car");
         assertThat(second.object("car").getMarksList()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "the second cluster marks on: {0}")
+    @ValueSource(booleans = {false, true})
+    void aHoldersNextClaimIsTakenOrNamed(boolean marksOn) {
+        first.write(REPORT + 1, claim("workshop"));
+        second.restore(first.backup());
+        second.write(release("workshop"));
+        assertThat(first.restore(second.backup())).isEmpty();
+        first.write(REPORT + 2, claim("workshop").replace("key:'", "key:'next-"));
+        if (marksOn) {
+            second.write(release("workshop").replace("'car'", "'bus'"));
+        }
+        BackedUpTable.Backup backup = first.backup();
+
+        for (int run = 0; run < 2; run++) {
+            assertThat(second.restore(backup)).hasSize(marksOn ? 1 : 0);
+            assertThat(second.object("car").getMarksList()).hasSize(marksOn ? 0 : 1);
+        }
+    }
+
+    @ParameterizedTest(name = "the first cluster marks on: {0}")
+    @ValueSource(booleans = {false, true})
+    void whatHasEndedElsewhereEndsAtHomeOrIsNamed(boolean marksOn) {
+        first.write("id:'car' op:MARK mark{add:'vetted' key:'1'}", REPORT + 1, "id:'bus' lon:1 lat:2 seq:1");
+        second.restore(first.backup());
+        second.write("id:'bus' op:REMOVE seq:2");
+        second.forget();
+        second.write(REMOVAL + 2, REPORT + 3);
+        if (marksOn) {
+            first.write(release("ride").replace("'car'", "'van'"));
+        }
+
+        assertThat(first.restore(second.backup())).isEqualTo(marksOn ? Set.of("bus", "car") : Set.of());
+
+        assertThat(first.object("car").getMarksList()).hasSize(marksOn ? 1 : 0);
+        assertThat(first.object("bus").getPlaced()).isEqualTo(marksOn);
+    }
+
+    @Test
+    void aBackdatedRemovalFreesNoSlotThatResultsMayStillName() {
+        first.write(REPORT + 1, REMOVAL + 2);
+
+        first.write("id:'car' op:RESTORE stored{seq:3 reported:1}", "op:FORGET forget{gone_seconds:60}");
+        assertThat(first.steps.rows.table.ids()).isOne();
+
+        first.forget();
+        assertThat(first.steps.rows.table.ids()).isZero();
+    }
+
+    @Test
+    void aRepeatAfterAMoveBackLeavesTheFleetsWritesAlone() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        second.write(REPORT + 2, claim("a"));
+        BackedUpTable.Backup back = second.backup();
+        first.restore(back);
+        first.write(release("a"), claim("b"), "id:'bus' lon:1 lat:2 seq:1");
+
+        assertThat(first.restore(back)).isEmpty();
+
+        assertThat(first.object("car").getMarkHoldersMap()).containsValue("b");
+        assertThat(first.object("bus").getPlaced()).isTrue();
+    }
+
+    @Test
+    void aBackupsFenceMeetsOnlyThePlacesThatItsRestoreLeaves() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        second.write("id:'own' lon:1 lat:2 seq:1");
+        first.write("id:'car' lon:9 lat:9 seq:2");
+        first.take(patientFence(), List.of());
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.restore(later);
+        second.write();
+
+        assertThat(second.steps.events)
+                .extracting(event -> event.getId() + " " + event.getKind() + " " + event.getReason())
+                .containsExactly("own ENTER FENCE");
     }
 
     @Test

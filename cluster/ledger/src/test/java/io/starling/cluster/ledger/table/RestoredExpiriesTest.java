@@ -36,10 +36,22 @@ class RestoredExpiriesTest {
 
     @ParameterizedTest
     @CsvSource({"45,0", "0,45", "45,3600", "3600,45"})
+    void aBanThatComesBackToAnIdleClusterGetsItsNewExpiry(int before, int after) {
+        first.write(REPORT + 1, add("", before));
+        second.restore(first.backup());
+        second.write(add("", after));
+
+        assertThat(first.restore(second.backup())).isEmpty();
+        assertThat(expiries(first)).isEqualTo(expiries(second));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"45,0", "0,45", "45,3600", "3600,45"})
     void aBanThatComesBackWithAnotherExpiryIsNamed(int before, int after) {
         first.write(REPORT + 1, add("", before));
         second.restore(first.backup());
         second.write(REPORT + 2);
+        markAtHome();
         assertThat(first.restore(second.backup())).isEmpty();
         second.write(add("", after));
 
@@ -105,6 +117,12 @@ class RestoredExpiriesTest {
         first.write(REPORT + 1, add("", 45));
         second.restore(first.backup());
         second.write(REPORT + 2);
+        markAtHome();
+    }
+
+    /** The first cluster can then no longer prove that the second has seen all its marks. */
+    private void markAtHome() {
+        first.write("id:'another' op:MARK mark{drop:'taken' key:'late'}");
     }
 
     private static void outage(BackedUpTable table) {
