@@ -146,7 +146,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.starling.write([ban])
         self.assertFalse(await self.is_stale())
 
-    @unittest.expectedFailure  # late-9: only a node could tell, and one at level 6 cannot be asked.
+    @unittest.expectedFailure  # K33: only a node could tell, and one with too many late writes takes none over.
     async def test_a_write_that_is_given_up_stops_counting_when_another_sender_makes_it_good(self):
         self.starling._nodes.retry_for, self.snapshot = 0, 9
         await self.starling.write([report("unheard")])

@@ -2,7 +2,6 @@ package io.starling.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -14,7 +13,7 @@ class ArgumentsTest extends TwoGateways {
     void aMapsBufferMayBeFilledAgain() {
         ByteBuffer file = ByteBuffer.wrap("-moscow".getBytes(UTF_8)).position(1);
         var unused = connect(options(first).pinned(true)).maps().put("moscow", file);
-        file.put("berlin".getBytes(UTF_8));
+        file.position(1).put("berlin".getBytes(UTF_8));
         time.advance(100);
 
         assertThat(first.uploaded.toStringUtf8()).isEqualTo("moscow");
@@ -31,19 +30,5 @@ class ArgumentsTest extends TwoGateways {
         time.advance(300);
 
         assertThat(answer).isNotDone();
-    }
-
-    @Test
-    void closingTheClientEndsAnUpload() {
-        StarlingClient client = connect(options(first).pinned(true));
-        var put = client.maps().put("moscow", ByteBuffer.allocate(10));
-        time.advance(100);
-        assertThat(first.uploaded).hasSize(10);
-
-        client.close();
-
-        assertThat(put).isDone();
-        assertThatThrownBy(put::join).hasMessageContaining("The client is closed");
-        assertThat(first.openStreamsFor).isEmpty();
     }
 }

@@ -113,6 +113,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
     volatile Consumer<StreamObserver<AnswerList>> onQueryAll = parts -> {};
+    final List<StreamObserver<MapInfo>> uploads = new CopyOnWriteArrayList<>();
     volatile ByteString uploaded = ByteString.EMPTY;
     volatile Consumer<StreamObserver<FenceMembers>> onMembers = parts -> {};
     volatile BiConsumer<Subscriber, WatchOp> onWatchOp = (stream, op) -> {};
@@ -232,10 +233,10 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         replies.onCompleted();
     }
 
-    /** It takes the file, and never answers. */
     @Override
     public StreamObserver<MapPiece> putMap(StreamObserver<MapInfo> replies) {
-        return reader(replies, () -> {}, piece -> uploaded = uploaded.concat(piece.getContent()));
+        uploads.add(replies);
+        return reader(replies, () -> uploads.remove(replies), piece -> uploaded = uploaded.concat(piece.getContent()));
     }
 
     @Override

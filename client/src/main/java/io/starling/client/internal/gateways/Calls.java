@@ -180,6 +180,10 @@ public final class Calls {
         }
     }
 
+    boolean mayBeBalancer(Gateway gateway) {
+        return directory.mayBeBalancer(gateway.address);
+    }
+
     /** For work that is no call of these. It is stopped, on the loop, if the client closes before it is done. */
     void failAtClose(CompletableFuture<?> work, Runnable stop) {
         if (!loop.execute(() -> {

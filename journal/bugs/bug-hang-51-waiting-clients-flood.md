@@ -1,0 +1,16 @@
+# Waiting clients flooded the balancer
+
+**Found by** the independent test of clients and connectors, run by a model, on real processes.
+
+**How it showed.** After two nodes had paused for 2 s, ten Python clients opened 260 to 530 connections a second, and writes never recovered.
+
+**Cause.** A client told its wait every 50 ms on nine ways, answered or not. Each unanswered word made the next open a connection. Each round of names opened one too.
+
+**Fix.** A `Way` has one unanswered request. After a failure it connects anew, and rests from 50 ms up to a second. Words and names both use ways, which outlast a wait. A way is renewed after 40 answers, and not after 40 ticks, so slow answers mean fewer handshakes.
+That rest replaces the pause for nodes that take no names. TypeScript has the same. Java's links never multiplied, but they too now wait for each answer, and a silent one is not renewed.
+
+A way that has been replaced stays open for the second in which its node keeps the word, and withdraws that (K44). A withdrawal that fails is repeated, which shortens K43. That was not measured, and a naming that comes late still makes the client's own results stale for 500 ms.
+
+**Cost.** A way speaks once in a round trip if that is over 50 ms. A node that returns may hear of a wait up to a second later on each way. A client keeps up to twelve idle connections, or two for each address, for some seconds after a wait.
+
+**Tests.** "Words that get no answer are not repeated", in all three clients, and `test_a_way_that_fails_rests_ever_longer`.

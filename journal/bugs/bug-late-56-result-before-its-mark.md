@@ -1,0 +1,15 @@
+# A Java listener got a stale result before `onStale`
+
+**Found by** two independent tests, run by models, on real processes. It was known as J2.
+
+**How it showed.** A listener whose last word was "fresh" got a driver whose removal was 2 s late.
+
+**Cause.** `Results.tell` told results first, and looked for turns afterwards.
+
+**Fix.** Before a group of results is applied, the stream marks the queries that those will leave stale, and their listeners hear of it. The same goes for a result that was staged.
+
+**Rejected.** Swapping the two steps of `tell` is shorter. But in `onStale` the query would then show a result whose changes the listener has not had. `starling watch --changes` would have printed the new snapshot without them.
+
+**Cost.** One more lock and pass over each 128 results, which touches a query only if it is marked or old. A first result that is stale is now announced before it comes, so the bench and `starling watch` had to allow for that.
+
+**Tests.** `StandingQueryTest.theMarkComesBeforeAStaleResultWhileTheQueryStillShowsTheLast` and the three after it. `aStaleFrameMarksTheResultUntilTheNextProgress` had asserted the old order.
