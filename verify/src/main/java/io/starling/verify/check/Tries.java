@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Picks the attempts from which a write counts for freshness. */
 final class Tries {
     /** These refusals make nothing stale. */
-    private static final Pattern NO_ROOM = Pattern.compile("memory|maxIds");
+    private static final Pattern NO_ROOM = Pattern.compile("memory|reached its limit maxIds");
 
     private final List<Fault> faults;
 

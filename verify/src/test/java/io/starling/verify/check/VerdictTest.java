@@ -535,7 +535,7 @@ class VerdictTest {
                         TRIED_UNMARKED,
                         (s, bad) -> s.refused(
                                         update("c", 1, 3),
-                                        bad ? "past its limit writesPerSecond" : "at its limit maxIds")
+                                        bad ? "past its limit writesPerSecond" : "has reached its limit maxIds")
                                 .sleep(600)
                                 .glance(20, false)),
                 new Case(
@@ -544,7 +544,7 @@ class VerdictTest {
                         (s, bad) -> s.retried(
                                         update("c", 1, 3),
                                         30,
-                                        bad ? "past its limit writesPerSecond" : "at its limit maxIds")
+                                        bad ? "past its limit writesPerSecond" : "has reached its limit maxIds")
                                 .sleep(600)
                                 .glance(20, false)),
                 new Case(

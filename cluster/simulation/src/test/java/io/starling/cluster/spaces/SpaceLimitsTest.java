@@ -9,6 +9,7 @@ import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.ShardStatus;
@@ -65,6 +66,37 @@ class SpaceLimitsTest extends ThreeNodes {
         assertThat(applied(write("c", "small", 0, 60))).isEqualTo(60);
         assertThat(applied(write("c", "other", 0, 500))).isEqualTo(500);
         assertThat(use("small").getIds()).isEqualTo(100);
+    }
+
+    @Test
+    void marksTakeNoPlaceFromANewIdBehindThem() {
+        put(named("small").setMaxIds(100));
+        write("a", "small", 0, 60);
+        var request = WriteRequest.newBuilder();
+        reports(0, 60)
+                .getWritesList()
+                .forEach(known -> request.addWritesBuilder()
+                        .setOp(Write.Op.MARK)
+                        .setId(known.getId())
+                        .setMark(Mark.newBuilder().addAdd("seen").setKey("k")));
+
+        assertThat(applied(write("a", "small", request.mergeFrom(reports(60, 61).build()))))
+                .isEqualTo(61);
+    }
+
+    @Test
+    void aNewIdThatIsRefusedThoughThereIsRoomCountsAsLate() {
+        put(named("small").setMaxIds(100));
+        world.network()
+                .tap((from, to, message) -> message.getLedger().getSpaces().hasTurn() ? null : message);
+
+        WriteReply reply = write(followers().get(0), "small", 0, 50);
+        world.runFor(millis(1_000));
+
+        assertThat(reply.getOutcomesList()).containsOnly(Outcome.REFUSED);
+        assertThat(query("b", "small").getStale()).isTrue();
+        assertThat(query("b", "other").getStale()).isFalse();
+        assertThat(reply.getReason()).contains("close to its limit");
     }
 
     @Test

@@ -40,11 +40,14 @@ final class Piece {
     /** Null unless it is live. */
     TicketBook.@Nullable Entry ticket;
 
-    /** Those whose rows the ledger has refused for a wrong handle, or behind another refusal. */
+    /** Those whose rows the ledger has refused for a wrong handle, behind another refusal, or while their space had room. */
     long staleShards;
 
     /** How many rows the ledger has refused because their space is full or deleted. */
     int refusedForSpace;
+
+    /** The shards of those rows. */
+    long placelessShards;
 
     /** When the {@link PlaceGate} first held it back. */
     OptionalLong awaitsTurnNanos = OptionalLong.empty();
@@ -94,6 +97,7 @@ final class Piece {
         if (result.outcome == Outcome.REFUSED) {
             refusedRows++;
             refusedForSpace += result.isRefusedForSpace() ? 1 : 0;
+            placelessShards |= result.isRefusedForSpace() ? Masks.of(shard) : 0;
             request.ledgerRefusals.add(index);
         }
         newRows -= result.outcome == Outcome.APPLIED && result.snapshot == committedAt ? 0 : 1;
@@ -106,7 +110,7 @@ final class Piece {
             outcomes.setConsequence(RowResult.WHY_OVERTAKING, 1);
         } else if (result.isBusy()) {
             outcomes.setFailure(RowResult.WHY_BUSY, BUSY_RETRY_AFTER_MS);
-        } else if (result.outcome == Outcome.REFUSED) {
+        } else if (result.outcome == Outcome.REFUSED && !result.isRefusedForSpace()) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
             outcomes.noteLaterMayFit(result.laterMayFit());
         } else if (result.outcome == Outcome.UNKNOWN) {

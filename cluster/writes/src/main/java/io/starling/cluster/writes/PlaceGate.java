@@ -12,7 +12,7 @@ import java.util.Set;
 
 /** Says, for one batch, which pieces must wait for one of the {@link FillingTurns}. Those of other spaces pass them. */
 final class PlaceGate {
-    /** Then a piece goes without places, so that only its new ids are refused, and nothing turns stale. */
+    /** Then a piece goes without places, so that only its new ids are refused, and only they are late. */
     private static final long PATIENCE_NANOS = Freshness.GRACE_NANOS / 2;
 
     private final Env env;

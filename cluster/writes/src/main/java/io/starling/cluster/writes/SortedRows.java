@@ -128,15 +128,24 @@ final class SortedRows {
         placeless = next;
     }
 
-    /** Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Its rows lie so much further on in the batch. */
+    /**
+     * Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Marks come last, since they
+     * have no handles and their ids are seldom new. Its rows lie so much further on in the batch.
+     */
     void holdPlaces(Sheet batch, int shift) {
         if (limited == null || !limited.hasMaxIds()) {
             return;
         }
+        holdPlaces(batch, shift, false);
+        holdPlaces(batch, shift, true);
+    }
+
+    private void holdPlaces(Sheet batch, int shift, boolean ofMarks) {
         long[] ceilings = new long[Shards.COUNT];
         for (int place = firstWrite; place < endWrite; place++) {
             int shard = shards[place];
             if (shard == RequestRows.INVALID
+                    || (sheet.get(Columns.KIND, place) == Write.Op.MARK_VALUE) != ofMarks
                     || batch.has(Columns.HANDLE, shift + place)
                     || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE
                     || (restoresPass && sheet.get(Columns.KIND, place) == Write.Op.RESTORE_VALUE)) {

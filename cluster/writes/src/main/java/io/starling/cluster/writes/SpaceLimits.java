@@ -54,8 +54,9 @@ final class SpaceLimits {
         if (piece.refusedForSpace > 0) {
             String why = account.tooManyIds();
             account.onRefused(piece.refusedForSpace, why, nowNanos);
-            piece.request.outcomes.setFailure(
-                    why, account.isFull() ? GrowthLimit.RETRY_AFTER_MS : Piece.RETRY_AFTER_MS);
+            boolean lasts = account.isFull() || account.end().isPresent();
+            piece.request.outcomes.setFailure(why, lasts ? GrowthLimit.RETRY_AFTER_MS : Piece.RETRY_AFTER_MS);
+            piece.staleShards |= lasts ? 0 : piece.placelessShards;
         }
     }
 }
