@@ -55,6 +55,9 @@ final class Judge {
     /** From level 8 on, a fence from a backup awaits the backup's objects. */
     boolean editionsAwait;
 
+    /** From level 8 on, an object that meets an edition late gets the dwell that was due under the one before. */
+    boolean dwellsBetween;
+
     long snapshot;
     /** The time by which leaves are due, which stands while the cluster does not serve. Dwells go by the snapshot. */
     long served;
@@ -201,6 +204,9 @@ final class Judge {
     private void meetNext(Edition edition) {
         Edition last = edition.previous();
         int visit = exact ? visits.find(object.slot, edition.fence) : Visits.NONE;
+        if (visit != Visits.NONE && last != null && hasDweltBetween(visit, last, edition)) {
+            dwellIfDue(visit, last);
+        }
         if (edition.mayOutdate(object.state.reported)) {
             await(visit, last, edition);
         } else if (visit == Visits.NONE || last == null) {
@@ -239,6 +245,13 @@ final class Judge {
     /** An object that meets both editions late has had no timer for its wait, or for its expiry. */
     private boolean hasLeftBetween(int visit, Edition last, Edition next) {
         return editionsMove && last.snapshot < next.snapshot && leaveDue(visit, last) <= servedAt(next);
+    }
+
+    /** Nor has it had one for its dwell. */
+    private boolean hasDweltBetween(int visit, Edition last, Edition next) {
+        return dwellsBetween
+                && next.snapshot < snapshot
+                && Math.max(last.snapshot, dwellDue(visit, last)) < next.snapshot;
     }
 
     /** When it came, by {@link #served}. */

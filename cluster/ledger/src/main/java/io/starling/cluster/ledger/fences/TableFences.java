@@ -104,6 +104,10 @@ public final class TableFences {
         return judge.visits.first(slot) != Visits.NONE || arrears.deferrals.has(slot);
     }
 
+    public long catalogStep() {
+        return catalogStep;
+    }
+
     /** Whether the catalog has all that this table has seen and has yet to meet. */
     public boolean isCoveredBy(Catalog other) {
         return other.step() >= catalogStep && other.editions.floor() <= scan.met;
@@ -184,6 +188,7 @@ public final class TableFences {
         judge.exact = next.getLevel() >= Level.SIX;
         judge.editionsAwait = next.getLevel() >= Level.EIGHT;
         judge.editionsMove = next.getLevel() >= Level.SEVEN;
+        judge.dwellsBetween = next.getLevel() >= Level.EIGHT;
         if (judge.exact) {
             judge.visited.onStep(arrears.deferrals.hasLeaps());
         }

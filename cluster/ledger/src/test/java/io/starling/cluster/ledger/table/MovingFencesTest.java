@@ -130,6 +130,28 @@ class MovingFencesTest {
                 .containsExactly(tuple(ENTER, Reason.FENCE), tuple(LEAVE, Reason.EXPIRED));
     }
 
+    @ParameterizedTest(name = "level {0}")
+    @CsvSource({"7, 0", "8, 1"})
+    void oneThatTheFenceCameBackToGetsItsDwellThoughItMeetsThatLate(int atLevel, int dwells) {
+        level = atLevel;
+        convoy.setDwellSeconds(20);
+        slowDownTheScan();
+        change(SECOND, moveTo(1));
+        IntStream.range(0, 10).forEach(i -> change(SECOND));
+        report("seq:1 lon:1 lat:1");
+        change(SECOND, moveTo(2));
+        IntStream.range(0, 25).forEach(i -> change(SECOND));
+
+        change(SECOND, moveTo(1));
+        change(SECOND, moveTo(2));
+        IntStream.range(0, 10).forEach(i -> change(10 * SECOND));
+
+        assertThat(table.events)
+                .hasSize(2 + dwells)
+                .filteredOn(event -> event.getKind() == FenceEvent.Kind.DWELL)
+                .hasSize(dwells);
+    }
+
     private void slowDownTheScan() {
         table.take(
                 table.after(1000).build(),
