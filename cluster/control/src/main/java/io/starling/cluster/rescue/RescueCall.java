@@ -241,7 +241,10 @@ final class RescueCall {
         } else if (survey.state.configuration().format1().getStep() != 0) {
             return Optional.of("The cluster had not finished converting its data from format 1. Restore a backup.");
         }
-        return Optional.empty();
+        return survey.withLostCatalog()
+                .map(node -> "The file ledger/catalog of " + node.name()
+                        + " is damaged or behind, and no other survivor knows its spaces and fences. Start another"
+                        + " node with its folder, or restore a backup into a new cluster.");
     }
 
     /** Only the first survivor is offered the succession, so that of two calls at once all take the same. */

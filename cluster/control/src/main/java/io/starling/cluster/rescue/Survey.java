@@ -154,6 +154,14 @@ final class Survey {
                 .max(Comparator.comparingLong(node -> node.ledger().getCatalogStep()));
     }
 
+    /** One whose copies have met spaces or fences that no survivor's catalog has. The next spaces would get their objects. */
+    Optional<Survivor> withLostCatalog() {
+        long step = cataloguer().map(node -> node.ledger().getCatalogStep()).orElse(0L);
+        return survivors.stream()
+                .filter(node -> node.ledger().getMetCatalogStep() > step)
+                .findFirst();
+    }
+
     long lastStep() {
         return copies().mapToLong(CopyRemains::getStep)
                 .reduce(Math.max(state.number(), steps.isEmpty() ? 0 : steps.lastKey()), Math::max);

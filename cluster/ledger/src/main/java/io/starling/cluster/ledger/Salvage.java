@@ -78,6 +78,7 @@ final class Salvage {
                         .setStep(copy.step)
                         .setSnapshot(copy.snapshot)
                         .setIds(copy.table.ids());
+                remains.setMetCatalogStep(Math.max(remains.getMetCatalogStep(), copy.table.fences.catalogStep()));
                 if (copy.table.fences.hasUnnamedVisits()) {
                     remains.setUnnamedVisits(remains.getUnnamedVisits() | Masks.of(copy.shard));
                 }

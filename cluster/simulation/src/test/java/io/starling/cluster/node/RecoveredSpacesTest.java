@@ -11,6 +11,7 @@ import io.starling.api.v1.Space;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.Writes;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import java.util.List;
@@ -49,6 +50,24 @@ class RecoveredSpacesTest {
             assertThat(car(name).getObject().getSeq()).isEqualTo(number);
         });
         assertThat(car("default").hasObject()).isFalse();
+    }
+
+    /** The next space would get the lost one's number, and so its objects. */
+    @Test
+    void copiesAreNotRecoveredWithoutTheSpacesAndFencesThatTheyHaveMet() {
+        Space space = Space.newBuilder().setName("rides").build();
+        nodes.<Space>ask(reply -> nodes.ports("a").spaces().put(space, reply, Assertions::fail));
+        cluster.move("a", 10);
+        cluster.world.node("c").wipe();
+        cluster.start("c");
+        cluster.awaitWhole("c", 3);
+        cluster.world.runFor(millis(5_000));
+        cluster.leaveOnly();
+        cluster.world.node("c").disk(Address.LEDGER).delete("catalog");
+
+        cluster.start("c");
+
+        assertThat(cluster.look("c").getRefusal()).contains("ledger/catalog of c", "restore a backup");
     }
 
     @ParameterizedTest(name = "after a power cut: {0}")
