@@ -26,7 +26,6 @@ class NamedWritesTest extends TwoGateways {
 
     NamedWritesTest() {
         first.creditMs = 100;
-        first.takesNames = true;
         first.onWord = words::add;
         first.onWrite = (request, replies) -> {
             if (request.getWaitingMs() > 0 || request.getGivenUpMs() > 0) {
@@ -145,18 +144,6 @@ class NamedWritesTest extends TwoGateways {
         answers.forEach(Runnable::run);
 
         assertThat(words).allMatch(word -> word.getHoldingMs() < 400);
-    }
-
-    @Test
-    void aNodeThatTakesNoNamesGetsNone() {
-        first.takesNames = false;
-        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofSeconds(1)));
-        report(client, 1);
-        time.advance(600);
-        assertThat(isStale(client)).isTrue();
-        time.advance(2000);
-
-        assertThat(names).isNotEmpty().allMatch(request -> request.getWaitingMs() == 0);
     }
 
     @Test

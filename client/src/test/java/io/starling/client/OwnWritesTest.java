@@ -51,7 +51,6 @@ class OwnWritesTest extends TwoGateways {
 
     OwnWritesTest() {
         first.creditMs = 100;
-        first.takesNames = true;
         first.holdsAnswers = true;
         first.onEvents = (request, frames) -> readers.add(frames);
         first.onMembers = askedForMembers::add;

@@ -83,7 +83,6 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     volatile int packing;
     volatile int creditMs;
-    volatile boolean takesNames;
     final List<Long> settled = new CopyOnWriteArrayList<>();
 
     /** Gets each request that says what its sender holds. */
@@ -294,7 +293,6 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                         .setNumber(request.getNumber())
                         .setPacking(packing)
                         .setCreditMs(creditMs)
-                        .setTakesNames(takesNames)
                         .setTime(request.hasSent() ? clockMillis.getAsLong() : 0)
                         .build());
             }

@@ -19,7 +19,6 @@ class SettledRequestsTest extends TwoGateways {
 
     SettledRequestsTest() {
         first.creditMs = 100;
-        first.takesNames = true;
         first.onWrite = (request, replies) -> {
             var reply = WriteReply.newBuilder().setNumber(request.getNumber()).setRetryAfterMs(100);
             if (request.getWaitingMs() == 0 && request.getGivenUpMs() == 0) {
@@ -72,17 +71,6 @@ class SettledRequestsTest extends TwoGateways {
         time.advance(5_000);
 
         assertThat(attempts).hasSizeBetween(2, 7);
-        assertThat(first.settled).isEmpty();
-    }
-
-    @Test
-    void aGatewayOfTheLevelBeforeIsNotTold() {
-        first.takesNames = false;
-        write(connect(options(first).pinned(true)), "car", "bus");
-        applying = 1;
-        time.advance(3_000);
-
-        assertThat(attempts).hasSize(2);
         assertThat(first.settled).isEmpty();
     }
 

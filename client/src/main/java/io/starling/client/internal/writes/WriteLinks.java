@@ -266,8 +266,7 @@ final class WriteLinks {
                 || links.stream().anyMatch(link -> link.handsOver && link.isLive(now))) {
             return;
         }
-        // A node that takes no names would make the whole space stale, so the caller gets more time to make them good.
-        List<WriteLink> able = offerable(link -> link.hasCredit() && (link.takesNames || droppedNanos > 0), now);
+        List<WriteLink> able = offerable(WriteLink::hasCredit, now);
         Optional<Handover> some = able.isEmpty() ? Optional.empty() : dropped.toHandOver();
         if (some.isPresent()) {
             able.get(++offersMade % able.size()).handOver(some.get(), now - dropped.triedNanos(), now);
@@ -277,7 +276,7 @@ final class WriteLinks {
     /** Asks for the writes that are due to be named, if a gateway can take them that has answered for the last. */
     void name(Supplier<Optional<Names.Offer>> due) {
         long now = loop.now();
-        List<WriteLink> able = offerable(link -> link.takesNames && link.offers.isEmpty() && link.hasRoom(), now);
+        List<WriteLink> able = offerable(link -> link.offers.isEmpty() && link.hasRoom(), now);
         if (!able.isEmpty()) {
             due.get().ifPresent(offer -> able.get(++offersMade % able.size()).name(offer, now));
         }
@@ -421,7 +420,6 @@ final class WriteLinks {
         private long newestNumber;
         private long unansweredBytes;
         private boolean toldHolding;
-        private boolean takesNames;
         private boolean handsOver;
 
         /** Whether it has carried out the last request that it answered. */
@@ -521,17 +519,16 @@ final class WriteLinks {
         }
 
         void handOver(Handover some, long waitedNanos, long now) {
-            boolean names = takesNames;
             handsOver = true;
             var request = WriteRequest.newBuilder()
                     .addAllWrites(some.writes)
                     .setGivenUpMs(Math.max(1, toMillis(now - some.droppedNanos)))
-                    .setWaitingMs(names ? toMillis(waitedNanos) : 0);
+                    .setWaitingMs(toMillis(waitedNanos));
             offer(request, now, reply -> {
                 handsOver = false;
                 if (reply.getTakenOver()) {
                     listener.onHandedOver(some);
-                    onNamed(names ? waitedNanos + loop.now() - now : Long.MAX_VALUE);
+                    onNamed(waitedNanos + loop.now() - now);
                 }
             });
         }
@@ -551,7 +548,7 @@ final class WriteLinks {
 
         void tellSettled(long now) {
             List<Long> numbers = wasHeard() ? settled.next(gateway, telling) : List.of();
-            if (!takesNames) {
+            if (creditNanos == 0) {
                 settled.forget(gateway, numbers);
             } else if (!numbers.isEmpty()) {
                 telling.addAll(numbers);
@@ -661,7 +658,6 @@ final class WriteLinks {
             }
             if (reply.getCreditMs() != 0) {
                 creditNanos = reply.getCreditMs() * Loop.MILLI;
-                takesNames = reply.getTakesNames();
             }
 
             if (request != null) {
