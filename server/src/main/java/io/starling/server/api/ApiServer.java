@@ -1,9 +1,11 @@
 package io.starling.server.api;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
@@ -25,6 +27,7 @@ import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +54,11 @@ public final class ApiServer implements AutoCloseable {
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
+    private static final Logger TRANSPORT_LOG = Logger.getLogger("io.grpc.netty.NettyServerTransport.connections");
+
     static {
+        // gRPC knows that a caller has merely gone only by an exception of exactly that class.
+        TRANSPORT_LOG.setFilter(line -> !(line.getThrown() instanceof IOException));
         // A caller that gives up leaves a stack trace for each message that waited for it, thousands in an overload.
         GRPC_LOG.setFilter(line -> !(line.getThrown() instanceof Http2Exception.StreamException));
     }
@@ -161,6 +168,11 @@ public final class ApiServer implements AutoCloseable {
     /** The event loops, for the node's watchdog. */
     public Iterable<? extends Executor> loops() {
         return loops;
+    }
+
+    @VisibleForTesting
+    Collection<Channel> connections() {
+        return port.connections();
     }
 
     /** Frees the port, answers the open writes, hangs up, and hands the tickets over. Must not be called on an event loop. */

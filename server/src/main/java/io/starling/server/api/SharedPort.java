@@ -5,17 +5,20 @@ import io.grpc.netty.InternalProtocolNegotiationEvent;
 import io.grpc.netty.ProtocolNegotiationEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Places;
+import io.starling.server.api.intake.Closing;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.LinkEnd;
@@ -25,6 +28,7 @@ import io.starling.server.net.Goodbye;
 import io.starling.server.net.Tls;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -129,6 +133,10 @@ final class SharedPort {
         return access.isOpen() ? connections.size() <= mostConnections : places.enter(connection);
     }
 
+    Collection<Channel> connections() {
+        return connections;
+    }
+
     /** Call it once the listener is closed. It blocks, and must not be called on an event loop. */
     void answerOpenWrites(Duration within) {
         partings.answerBeforeStop(connections, within);
@@ -142,11 +150,10 @@ final class SharedPort {
         }
     }
 
-    private final class FirstBytes extends ByteToMessageDecoder {
+    private final class FirstBytes extends ByteToMessageDecoder implements Closing.LastReader {
         private final Connection connection;
         private @Nullable Future<?> timeout;
         private boolean surplus;
-        private boolean refused;
         private boolean passedHere;
 
         /** Without TLS nodes trust whoever reaches them, on their own port too. */
@@ -154,6 +161,7 @@ final class SharedPort {
 
         private boolean setAside;
         private Standby.@Nullable Way way;
+        private Runnable endSearch = () -> {};
 
         FirstBytes(Connection connection) {
             this.connection = connection;
@@ -161,6 +169,7 @@ final class SharedPort {
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
+            connection.setLastReader(this);
             connections.add(context.channel());
             if (!ticking) {
                 // It was so long on its way here that the ticks have stopped.
@@ -174,21 +183,38 @@ final class SharedPort {
                 context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
             timeout = context.executor()
-                    .schedule(() -> context.close(), surplus ? SURPLUS_SECONDS : SILENT_SECONDS, TimeUnit.SECONDS);
+                    .schedule(() -> connection.close(), surplus ? SURPLUS_SECONDS : SILENT_SECONDS, TimeUnit.SECONDS);
             if (!surplus && !passedHere && standby.isOn()) {
                 connection.config().setAutoRead(false);
-                standby.findWay(connection, this::onWay);
+                endSearch = standby.findWay(connection, this::onWay);
             }
         }
 
         private void onWay(Standby.@Nullable Way found) {
             way = found;
-            if (connection.isOpen()) {
-                connection.config().setAutoRead(true);
-            } else {
+            if (connection.isClosing()) {
                 dropWay();
+            } else {
+                connection.config().setAutoRead(true);
             }
         }
+
+        /** What has come so far goes to the tap too. */
+        @Override
+        public void takeOver() {
+            ChannelHandlerContext context = connection.pipeline().context(this);
+            connection.pipeline().addAfter(context.name(), null, standby.newTap(connection));
+            connection.pipeline().remove(this);
+            endSearch.run();
+        }
+
+        @Override
+        public boolean awaitsWrites() {
+            return false;
+        }
+
+        @Override
+        public void onBytesLost() {}
 
         private void dropWay() {
             if (way != null) {
@@ -227,12 +253,12 @@ final class SharedPort {
         /** A port scan or a failed TLS handshake is not worth the stack trace that gRPC would log. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
+            connection.close();
         }
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (in.readableBytes() < Integer.BYTES || setAside) {
+            if (in.readableBytes() < Integer.BYTES || setAside || connection.isClosing()) {
                 return;
             }
             int opening = in.getInt(in.readerIndex());
@@ -265,22 +291,23 @@ final class SharedPort {
         }
 
         private void takeSurplus(ChannelHandlerContext context, ByteBuf in) {
-            if (in.readableBytes() < Standby.FIRST_BYTES && !refused) {
+            if (in.readableBytes() < Standby.FIRST_BYTES) {
                 return;
             }
-            boolean isGrpc = !refused && in.getInt(in.readerIndex()) == PRI;
-            if (!refused && start(in).equals("GET /metrics") && scrapers.tryAcquire()) {
+            boolean isGrpc = in.getInt(in.readerIndex()) == PRI;
+            if (start(in).equals("GET /metrics") && scrapers.tryAcquire()) {
                 connection.closeFuture().addListener(unused -> scrapers.release());
                 connection.abortAfter(SCRAPE_SECONDS);
                 serve(false);
-            } else if (!refused && (isGrpc || WRITE.startsWith(start(in)))) {
+            } else if (isGrpc || WRITE.startsWith(start(in))) {
                 // Its calls are refused one by one, so that its live writes are accounted for.
                 Places.deny(connection, mostConnections);
                 connection.abortAfter(SURPLUS_SECONDS);
                 serve(isGrpc);
             } else {
-                refuse(context);
-                in.skipBytes(in.readableBytes());
+                setAside = true;
+                context.writeAndFlush(unavailable(Places.refusal(mostConnections)));
+                connection.close();
             }
         }
 
@@ -320,6 +347,7 @@ final class SharedPort {
         private void drop(ByteBuf rest) {
             rest.skipBytes(rest.readableBytes());
             setAside = true;
+            connection.setLastReader(null);
             connection.close();
         }
 
@@ -329,23 +357,16 @@ final class SharedPort {
             if (way != null) {
                 way.vouchTo(connection);
             }
+            ChannelPipeline pipeline = connection.pipeline();
             if (isGrpc) {
+                pipeline.addLast(standby.newTap(connection));
                 Http2Load.count(connection);
                 connection.giveToBootstrap();
             } else {
-                http.accept(connection.pipeline());
+                http.accept(pipeline);
+                pipeline.addAfter(pipeline.context(HttpRequestDecoder.class).name(), null, standby.newTap(connection));
             }
-            connection.pipeline().remove(this);
-        }
-
-        /** Leaves the close to the caller or the timeout, since a close with unread input would lose the answer. */
-        private void refuse(ChannelHandlerContext context) {
-            if (refused) {
-                return;
-            }
-            refused = true;
-            String reason = Places.refusal(mostConnections);
-            context.writeAndFlush(unavailable(reason));
+            pipeline.remove(this);
         }
     }
 

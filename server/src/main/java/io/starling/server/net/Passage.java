@@ -34,6 +34,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
     private final Consumer<Boolean> reading;
     private int unsent;
     private boolean inputEnded;
+    private boolean closed;
 
     private Passage(Channel to, Consumer<Boolean> reading) {
         this.reading = reading;
@@ -147,6 +148,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        closed = true;
         onInputEnded(context);
     }
 
@@ -163,7 +165,7 @@ public final class Passage extends ChannelInboundHandlerAdapter {
     }
 
     private void onAllSent(ChannelHandlerContext context) {
-        if (!context.channel().isActive()) {
+        if (closed || !context.channel().isActive()) {
             to.close();
         } else if (inputEnded) {
             ((DuplexChannel) to).shutdownOutput().addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

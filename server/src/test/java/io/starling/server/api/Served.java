@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
+import io.netty.channel.Channel;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.Ports;
+import io.starling.server.api.intake.Connection;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Tls;
 import io.starling.server.runtime.TestPorts;
@@ -107,6 +109,17 @@ final class Served implements AutoCloseable {
 
     SSLSocket connect(Tls tls) throws IOException {
         return (SSLSocket) tls.toPublicPorts().getSocketFactory().createSocket(connect(), "127.0.0.1", port, true);
+    }
+
+    /** The node's end of this socket, once it has been accepted. */
+    Connection endOf(Socket caller) throws InterruptedException {
+        for (; ; Thread.sleep(1)) {
+            for (Channel end : server.connections()) {
+                if (caller.getLocalSocketAddress().equals(end.remoteAddress())) {
+                    return (Connection) end;
+                }
+            }
+        }
     }
 
     /** One that never blocks, and whose own buffers are small. */

@@ -246,7 +246,7 @@ public final class Response {
                 throw new InterruptedIOException();
             }
         }
-        if (!channel.isActive()) {
+        if (channel.isClosing()) {
             throw new ClosedChannelException();
         }
     }

@@ -255,6 +255,9 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
             return;
         }
         closed = true;
+        if (status.getCode() == Status.Code.UNAVAILABLE) {
+            connection.ignoreRest();
+        }
         var last = new DefaultLastHttpContent();
         last.trailingHeaders()
                 .set("grpc-status", status.getCode().value())

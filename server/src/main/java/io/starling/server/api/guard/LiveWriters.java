@@ -82,6 +82,12 @@ public final class LiveWriters {
         }
     }
 
+    /** Whether a token that could write in this space still can. */
+    public boolean mayStillWrite(@Nullable String authorization, String space, Channel connection) {
+        Caller caller = authority.callerOf(authorization, connection);
+        return caller.has(Role.WRITE) && caller.reaches(space);
+    }
+
     public Tickets.Ticket open(String space, long arrivedNanos) {
         return ports.writes().tickets().open(space, arrivedNanos);
     }

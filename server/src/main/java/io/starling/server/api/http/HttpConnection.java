@@ -115,7 +115,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             count(part);
             ahead.add(part);
             aheadBytes += RequestDecoder.bytesOf(part);
-            if (channel.isOpen()) {
+            if (!channel.isClosing()) {
                 advance(context);
             }
         } else {
@@ -301,7 +301,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         Exchange present = exchange;
         slow = waits && Objects.equals(slow, present) ? slow : null;
         channel.setReadingAhead(slow != null);
-        channel.setRestBytes(present != null && present.isReceived() && !channel.isStranger() ? MOST_AHEAD_BYTES : 0);
         if (waits && slow == null && !lookDue) {
             lookDue = true;
             Runnable look = () -> {

@@ -55,17 +55,23 @@ final class QueuedWrites {
         if (lines.size() > MOST_BYTES || part.decoderResult().isFailure()) {
             failDiscarded();
         } else if (part instanceof LastHttpContent) {
-            LiveWriters.settle(discarded, WriteLines.encode(lines));
-            discarded = null;
-            lines.clear(0);
+            settleDiscarded();
         }
     }
 
-    /** Nothing more will be read. */
+    /** The connection is closing, and its last reader accounts for the rest of a body. */
     void failAll() {
-        failDiscarded();
+        settleDiscarded();
         tickets.values().forEach(Ticket::fail);
         tickets.clear();
+    }
+
+    private void settleDiscarded() {
+        if (discarded != null) {
+            LiveWriters.settle(discarded, WriteLines.encode(lines));
+        }
+        discarded = null;
+        lines.clear(0);
     }
 
     private void failDiscarded() {

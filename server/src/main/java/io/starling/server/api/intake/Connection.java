@@ -1,16 +1,16 @@
 package io.starling.server.api.intake;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.starling.server.net.Networks;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * have been, their writers' own spaces wait. Without a writer, it is passed over only for its own traffic.
  *
  * <p>Until it has brought writes it is <i>paced</i>: what it sends cannot make its loop's turns long.
+ *
+ * <p>Every way of closing it leads to {@link Closing}.
  */
 public final class Connection extends NioSocketChannel implements Backlog {
     /** Without a live writer. One may be about to start behind a burst of other traffic. */
@@ -43,6 +45,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     final long openedNanos;
 
     private final Set<Writer> liveWriters = new HashSet<>(0);
+    private final Closing closing = new Closing(this);
 
     @SuppressWarnings("NullAway.Init") // Set before anything is read.
     private KernelQueue queue;
@@ -59,9 +62,8 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean givingWay;
     private boolean readsAhead;
     private boolean hasTurn;
-    private int restBytes;
     private long readBytes;
-    private boolean lostBytes;
+    private volatile boolean ignored;
     private boolean blocked;
     private boolean behindOtherTraffic;
 
@@ -72,6 +74,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         earliestNanos = openedNanos;
         passedOverNanos = openedNanos;
         pace = new Pace(openedNanos);
+        config().setAutoClose(false); // Or a failed write would close the socket on what is unread.
     }
 
     /** A request on it has shown the role that it needs. */
@@ -113,7 +116,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     /** Stop when what was read has to wait. Its time then counts until reading goes on. */
     public void setReading(boolean wanted) {
-        if (wanted == reading) {
+        if (wanted == reading || (isClosing() && !wanted)) {
             return;
         }
         reading = wanted;
@@ -133,9 +136,23 @@ public final class Connection extends NioSocketChannel implements Backlog {
         }
     }
 
-    /** If it closes, its pipeline still gets so many of the bytes that are unread then. */
-    public void setRestBytes(int most) {
-        restBytes = most;
+    /** Null for one that can bring no writes, and so may close at once. */
+    public void setLastReader(Closing.@Nullable LastReader reader) {
+        closing.setReader(reader);
+    }
+
+    /** Whether it is closed, or is open only for its last reader. Any thread may ask. */
+    public boolean isClosing() {
+        return closing.hasBegun() || !isOpen();
+    }
+
+    /** Its protocol throws away all that follows, so its last reader must account for that. Any thread may call. */
+    public void ignoreRest() {
+        ignored = true;
+    }
+
+    public boolean isRestIgnored() {
+        return ignored || isClosing();
     }
 
     /** Until it closes, the gateway leaves time for writes that are on their way from a node that stands by. */
@@ -180,14 +197,12 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     /** Closes it without waiting for the caller to read, and frees what the kernel holds. Any thread may call. */
     public void abortAfter(int seconds) {
-        Runnable abort = () -> {
-            if (isOpen()) {
-                config().setSoLinger(0);
-                unsafe().close(voidPromise());
-            }
-        };
+        if (seconds == 0 && eventLoop().inEventLoop()) {
+            closing.abort();
+            return;
+        }
         post(() -> {
-            Future<?> timer = eventLoop().schedule(abort, seconds, TimeUnit.SECONDS);
+            Future<?> timer = eventLoop().schedule(closing::abort, seconds, TimeUnit.SECONDS);
             var unused = closeFuture().addListener(closed -> timer.cancel(false));
         });
     }
@@ -211,9 +226,8 @@ public final class Connection extends NioSocketChannel implements Backlog {
     public void setAside(Runnable chore) {
         config().setAutoRead(false);
         postChore(() -> {
-            if (isOpen()) {
+            if (!isClosing()) {
                 passedOverNanos = loop().clock.getAsLong();
-
                 behindOtherTraffic = true;
                 config().setAutoRead(true);
                 chore.run();
@@ -288,8 +302,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         }
         int room = paced ? Math.min(mostBytes, into.writableBytes()) : into.writableBytes();
         unsafe().recvBufAllocHandle().attemptedBytesRead(room);
-        int count = into.writeBytes(javaChannel(), room);
-        readBytes += Math.max(0, count);
+        int count = read(into, room);
         pace.onRead(count);
         if (count < room) {
             pace.onEmpty();
@@ -298,6 +311,52 @@ public final class Connection extends NioSocketChannel implements Backlog {
             track(this);
         }
         return count;
+    }
+
+    private int read(ByteBuf into, int mostBytes) throws IOException {
+        int count;
+        try {
+            count = into.writeBytes(javaChannel(), mostBytes);
+        } catch (IOException reset) {
+            closing.onInputEnded(true);
+            throw reset;
+        }
+        if (count < 0) {
+            closing.onInputEnded(false);
+        }
+        readBytes += Math.max(0, count);
+        return count;
+    }
+
+    /** Reads from now on, whoever had stopped that. */
+    void readOn() {
+        config().setAutoRead(true);
+        setReading(true);
+        read();
+    }
+
+    /** Hands one read to the pipeline, without waiting for a poll or for its turn. Returns false if nothing had come. */
+    boolean readAtOnce() {
+        if (!hasUnreadBytes()) {
+            return false;
+        }
+        earliestNanos = queue == null ? openedNanos : queue.emptyNanos();
+        ByteBuf bytes = alloc().ioBuffer(Pace.READ_BYTES);
+        try {
+            if (read(bytes, Pace.READ_BYTES) <= 0) {
+                return false;
+            }
+            pipeline().fireChannelRead(bytes.retain()).fireChannelReadComplete();
+            return true;
+        } catch (IOException reset) {
+            return false;
+        } finally {
+            bytes.release();
+        }
+    }
+
+    boolean awaitsHandshake() {
+        return pace.awaitsHandshake();
     }
 
     /** If so, it is out of the polls, and waits in line for its next read. */
@@ -328,25 +387,43 @@ public final class Connection extends NioSocketChannel implements Backlog {
     @Override
     protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
         pace.setAwaitsHandshake(false);
-        super.doWrite(unsent);
+        try {
+            super.doWrite(unsent);
+        } catch (IOException reset) {
+            closing.onInputEnded(true);
+            closing.begin();
+            throw reset;
+        }
         blocked = !unsent.isEmpty();
         if (blocked) {
             loop().hurry();
         }
     }
 
+    /** TLS would give its handshake up, though the end of that may be unread, with a write behind it. */
     @Override
-    protected void doClose() throws Exception {
-        try {
-            if (restBytes > 0 && hasUnreadBytes()) {
-                ByteBuffer rest = ByteBuffer.allocate(Math.min(restBytes, unreadBytes()));
-                javaChannel().read(rest);
-                post(() -> pipeline().fireChannelRead(Unpooled.wrappedBuffer(rest.flip())));
-            }
-            lostBytes = hasUnreadBytes();
-        } finally {
-            super.doClose();
+    public ChannelFuture close() {
+        SslHandler tls = pipeline().get(SslHandler.class);
+        if (tls != null && !tls.handshakeFuture().isDone()) {
+            post(closing::begin);
+            return closeFuture();
         }
+        return super.close();
+    }
+
+    @Override
+    protected AbstractNioUnsafe newUnsafe() {
+        return new NioByteUnsafe() {
+            @Override
+            public void close(ChannelPromise promise) {
+                if (closing.isOver() || !isOpen() || eventLoop().isShuttingDown()) {
+                    super.close(promise);
+                } else {
+                    closing.begin();
+                    var unused = closeFuture().addListener(closed -> promise.trySuccess());
+                }
+            }
+        };
     }
 
     /** The earliest at which the bytes that were last read may have arrived. */
@@ -369,11 +446,6 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     long readBytes() {
         return readBytes;
-    }
-
-    /** Whether it was closed with bytes that its pipeline never gets. */
-    public boolean hasLostBytes() {
-        return lostBytes;
     }
 
     private int unreadBytes() throws IOException {

@@ -84,12 +84,8 @@ public final class UnreadRequests implements Backlog {
 
     @Override
     public OptionalLong waitingSince(long polledNanos) {
-        if (!connection.isOpen()) {
-            if (connection.hasLostBytes()) {
-                open.forEach(Ticket::fail);
-                open = List.of();
-            }
-            return end();
+        if (connection.isClosing()) {
+            return connection.hasUnreadBytes() ? OptionalLong.of(polledNanos) : end(); // Its last reader finds the writes.
         }
         long declaredBytes = skimming ? 0 : reader.declaredBytes();
         long knownBytes = connection.readBytes() + declaredBytes;

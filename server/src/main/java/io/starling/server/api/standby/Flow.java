@@ -3,7 +3,9 @@ package io.starling.server.api.standby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.AttributeKey;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +24,9 @@ final class Flow extends ChannelDuplexHandler {
     private volatile long readBytes;
     private volatile boolean answered;
 
+    /** Whether some of the caller's bytes never left this node. */
+    private volatile boolean cutShort;
+
     /** Takes the connection's number on its link. */
     Flow(int number) {
         this.number = number;
@@ -32,9 +37,20 @@ final class Flow extends ChannelDuplexHandler {
         return caller.attr(OF_CALLER).get();
     }
 
-    void follow(Channel caller) {
+    void follow(Channel caller, Channel gateway) {
         caller.attr(OF_CALLER).set(this);
         caller.pipeline().addLast(this);
+        ChannelFutureListener onWritten = written -> {
+            if (!written.isSuccess()) {
+                cutShort = true;
+            }
+        };
+        gateway.pipeline().addLast(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) throws Exception {
+                super.write(context, bytes, promise.addListener(onWritten));
+            }
+        });
     }
 
     long passedBytes() {
@@ -47,7 +63,7 @@ final class Flow extends ChannelDuplexHandler {
 
     /** A gateway that has answered on a connection and then closed it has accounted for the rest itself. */
     void onRead(long bytes) {
-        readBytes = bytes == ABSENT && answered ? Long.MAX_VALUE : bytes;
+        readBytes = bytes == ABSENT && answered && !cutShort ? Long.MAX_VALUE : bytes;
     }
 
     @Override

@@ -313,9 +313,9 @@ public final class GatewayLink {
         }
         if (!over) {
             over = true;
-            kept.onDoubt();
+            kept.giveUp();
             carried.forEach((gateway, caller) -> {
-                caller.channel.close().addListener(readNoMore -> kept.onDoubt());
+                caller.channel.close();
                 gateway.close();
             });
             onOver.run();

@@ -55,6 +55,7 @@ final class KeptWrites {
     private final LongSupplier clock;
     private final Executor parser;
     private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
+    private boolean givenUp;
 
     KeptWrites(LiveWriters writers, Budget budget, LongSupplier clock, Executor parser) {
         this.writers = writers;
@@ -80,6 +81,9 @@ final class KeptWrites {
         Flow flow = Flow.of(caller);
         long end = flow == null ? 0 : flow.passedBytes();
         pieces.add(new Piece(space, caller.earliestNanos(), clock.getAsLong(), form, bytes, flow, end));
+        if (givenUp) {
+            onDoubt();
+        }
     }
 
     /** Those with writes that the gateway is not known to have read. */
@@ -102,6 +106,12 @@ final class KeptWrites {
     /** The gateway may be lost. If it is not, the ledger soon has the writes, which ends their tickets. */
     synchronized void onDoubt() {
         doubt(piece -> true);
+    }
+
+    /** No gateway will answer, so from now on it accounts for each write at once. */
+    synchronized void giveUp() {
+        givenUp = true;
+        onDoubt();
     }
 
     private void doubt(Predicate<Piece> which) {

@@ -49,6 +49,7 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
         }
 
         public void take(Connection link) {
+            link.setLastReader(null);
             link.holdAllowance();
             link.endPacing();
             link.onAdmitted();

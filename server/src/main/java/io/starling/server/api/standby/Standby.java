@@ -1,6 +1,7 @@
 package io.starling.server.api.standby;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
@@ -36,9 +37,6 @@ public final class Standby {
     /** Between two tries, so that gateways which refuse at once are not asked in a tight loop. */
     private static final long RETRY_MS = 20;
 
-    /** A node that wakes from a stall hangs up before it reads. This is more than a socket takes meanwhile, by default. */
-    private static final int REST_BYTES = 256 << 10;
-
     private static final AttributeKey<Boolean> FOUND_GATEWAY = AttributeKey.valueOf("foundGateway");
 
     private final AdminPort admin;
@@ -48,13 +46,16 @@ public final class Standby {
     private final EventLoop home;
     private final Budget room;
 
+    /** For the writes that reach no gateway, on any connection of this node. */
+    private final KeptWrites lost;
+
     // Only the home loop touches these.
     private final List<CompletableFuture<GatewayLink>> waiting = new ArrayList<>();
     private @Nullable GatewayLink link;
     private int turn = ThreadLocalRandom.current().nextInt(1 << 30);
 
     /** A connection to a gateway, ready for one caller's bytes. */
-    public static final class Way {
+    public final class Way {
         private final GatewayLink link;
         private final Channel gateway;
         private final Flow flow;
@@ -75,13 +76,12 @@ public final class Standby {
             caller.closeFuture().addListener(unused -> onOver.run());
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
-            flow.follow(caller);
+            flow.follow(caller, gateway);
             Goodbye goodbye = caller.pipeline().get(Goodbye.class);
             if (goodbye != null) {
                 caller.pipeline().addLast(new OwedReplies(caller, goodbye));
             }
-            caller.pipeline().addLast(new WriteTap(caller, link.kept));
-            caller.setRestBytes(REST_BYTES);
+            caller.pipeline().addLast(new WriteTap(caller, lost, link.kept).asLastReader());
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
             Holdings.of(caller).ask(new Unsent(caller, gateway));
@@ -128,7 +128,9 @@ public final class Standby {
         this.tls = tls;
         this.resolver = resolver;
         home = loops.acceptor();
-        room = new Budget("copies of writes that were passed on", keptBytes);
+        room = new Budget("copies of writes", keptBytes);
+        lost = new KeptWrites(writers, room, loops::nanos, resolver);
+        lost.giveUp();
         ofLinks = new GatewayLink.Home(
                 admin,
                 grants,
@@ -137,6 +139,11 @@ public final class Standby {
                 loops::nanos,
                 loops::pollAll,
                 tls == null ? 2 : 1);
+    }
+
+    /** For a connection that this node serves itself, or closes unserved. It becomes that one's last reader. */
+    public ChannelHandler newTap(Connection caller) {
+        return new WriteTap(caller, lost, null).asLastReader();
     }
 
     public boolean isOn() {
@@ -168,13 +175,13 @@ public final class Standby {
      * its allowance.
      *
      * @param then runs on the caller's loop, with null if no gateway has answered in time
+     * @return what gives the search up
      */
-    public void findWay(Connection caller, Consumer<@Nullable Way> then) {
+    public Runnable findWay(Connection caller, Consumer<@Nullable Way> then) {
         var found = new CompletableFuture<@Nullable Way>();
         var linked = new CompletableFuture<GatewayLink>();
         var timeout = caller.eventLoop().schedule(() -> found.complete(null), MOST_SEARCH_MS, TimeUnit.MILLISECONDS);
-        WaitingCaller unread =
-                tls == null ? new WaitingCaller(caller, ofLinks.newKept().get()) : null;
+        WaitingCaller unread = tls == null ? new WaitingCaller(caller, lost) : null;
         found.thenAccept(way -> {
             timeout.cancel(false);
             linked.cancel(false);
@@ -198,6 +205,7 @@ public final class Standby {
             waiting.add(linked);
             serveWaiting();
         });
+        return () -> found.complete(null);
     }
 
     /** All go to one gateway while it lasts, since a stream is best steered where it was opened. */

@@ -18,16 +18,14 @@ final class WaitingCaller extends ChannelInboundHandlerAdapter {
     private static final int ENOUGH_BYTES = 16 << 10;
 
     private final Connection caller;
-    private final KeptWrites kept;
     private final WriteTap tap;
     private final Future<?> looks;
     private final ArrayDeque<ByteBuf> held = new ArrayDeque<>(0);
     private int heldBytes;
 
-    WaitingCaller(Connection caller, KeptWrites kept) {
+    WaitingCaller(Connection caller, KeptWrites lost) {
         this.caller = caller;
-        this.kept = kept;
-        tap = new WriteTap(caller, kept);
+        tap = new WriteTap(caller, lost, lost);
         looks = caller.eventLoop()
                 .scheduleWithFixedDelay(this::look, Limits.STANDBY_WAIT_MS, LOOK_MS, TimeUnit.MILLISECONDS);
     }
@@ -51,7 +49,7 @@ final class WaitingCaller extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        kept.onDoubt();
+        // A decoder that has got nothing would ask for more.
     }
 
     /** It never reads the input's end, which would close the connection. */

@@ -3,196 +3,146 @@ package io.starling.server.api.standby;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
-import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2FrameAdapter;
-import io.netty.handler.codec.http2.Http2FrameReader;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.starling.model.Limits;
-import io.starling.server.api.guard.LiveWriters;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.ReferenceCountUtil;
+import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.guard.OpenWrites;
+import io.starling.server.api.intake.Closing;
 import io.starling.server.api.intake.Connection;
-import io.starling.server.api.standby.KeptWrites.Form;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the live writes among what a caller sends to its gateway. It decodes a copy, and changes or delays nothing. */
-final class WriteTap extends ChannelInboundHandlerAdapter {
-    /** HTTP/1.1 has one request at a time. */
-    private static final int ONLY_STREAM = 0;
-
+/**
+ * Stands in front of a connection's protocol, or of its passage to a gateway, and follows the live writes that pass. It changes and
+ * delays nothing until the connection closes. From then on it cuts the handlers behind it off, and accounts for what still comes.
+ */
+final class WriteTap extends ChannelInboundHandlerAdapter implements Closing.LastReader {
     private final Connection caller;
-    private final KeptWrites kept;
-    private final EmbeddedChannel decoders = new EmbeddedChannel(new Choice());
+    private final KeptWrites lost;
+    private final @Nullable KeptWrites passed;
+    private final WriteFinder finder;
+    private boolean isLastReader;
+    private boolean hasTakenOver;
 
-    /** By stream, the longest silent first. Nothing here sees that the gateway has ended one. */
-    private final Map<Integer, PassedBody> bodies = new LinkedHashMap<>(2, 1, true);
-
-    WriteTap(Connection caller, KeptWrites kept) {
+    /**
+     * @param lost for the writes that reach no gateway
+     * @param passed for those that go on, unless that is to this node's own gateway
+     */
+    WriteTap(Connection caller, KeptWrites lost, @Nullable KeptWrites passed) {
         this.caller = caller;
-        this.kept = kept;
+        this.lost = lost;
+        this.passed = passed;
+        finder = new WriteFinder(caller, lost.writers, lost.memory, this::keeperOf);
     }
 
-    /** What comes after the close was unread then. It goes to no gateway, so this node accounts for it. */
+    WriteTap asLastReader() {
+        isLastReader = true;
+        caller.setLastReader(this);
+        return this;
+    }
+
     @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-        ByteBuf copy = ((ByteBuf) bytes).retainedDuplicate().asReadOnly();
-        if (caller.isOpen()) {
-            context.fireChannelRead(bytes);
-        } else {
-            ((ByteBuf) bytes).release();
+    public void takeOver() {
+        hasTakenOver = true;
+        finder.dropRevoked();
+        caller.pipeline().context(this).fireChannelInactive();
+    }
+
+    @Override
+    public boolean awaitsWrites() {
+        return finder.hasFound()
+                && !(caller.pipeline().get(HttpRequestDecoder.class) instanceof Holdings.Gauge head
+                        && head.heldBytes() > Holdings.FREE_BYTES);
+    }
+
+    @Override
+    public void onBytesLost() {
+        finder.likelySpaces().forEach(space -> lost.keepUnread(space, caller));
+    }
+
+    private @Nullable KeptWrites keeperOf(int stream) {
+        return caller.isRestIgnored() || (passed == null && hasEndedForClose(stream)) ? lost : passed;
+    }
+
+    /** Before a node hangs up it ends the calls, and takes no new ones. gRPC throws away what still comes for them. */
+    private boolean hasEndedForClose(int stream) {
+        Http2ConnectionHandler transport =
+                stream == WriteFinder.ONLY_STREAM ? null : caller.pipeline().get(Http2ConnectionHandler.class);
+        if (transport == null) {
+            return false;
         }
-        if (decoders.isOpen()) {
-            decoders.writeInbound(copy);
-        } else {
-            copy.release();
+        Http2Connection calls = transport.connection();
+        if (stream > calls.remote().lastStreamCreated()) {
+            return calls.goAwaySent() && stream > calls.remote().lastStreamKnownByPeer();
         }
-        if (!caller.isOpen()) {
-            kept.onDoubt();
+        Http2Stream call = calls.stream(stream);
+        return (call == null || !call.state().localSideOpen())
+                && (calls.goAwaySent() || OpenWrites.of(caller).stopped().isPresent());
+    }
+
+    private boolean hasCutOff() {
+        return isLastReader && caller.isClosing();
+    }
+
+    /** A copy is kept only once its bytes have been counted on their way. This node's own protocol may end a call on what it reads. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf copy = message instanceof ByteBuf bytes ? bytes.retainedDuplicate().asReadOnly() : null;
+        if (message instanceof HttpObject part) {
+            finder.take(part);
+        } else if (copy != null && passed == null) {
+            finder.take(copy);
+        }
+        if (hasCutOff()) {
+            ReferenceCountUtil.release(message);
+        } else {
+            context.fireChannelRead(message);
+        }
+        if (copy != null && passed != null) {
+            finder.take(copy);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (!hasCutOff()) {
+            context.fireChannelReadComplete();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!hasCutOff()) {
+            context.fireUserEventTriggered(event);
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (!hasCutOff()) {
+            context.fireChannelWritabilityChanged();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!hasCutOff()) {
+            context.fireExceptionCaught(cause);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (!hasTakenOver) {
+            context.fireChannelInactive();
         }
     }
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
-        bodies.values().forEach(PassedBody::onCutOff);
-        bodies.clear();
-        decoders.finishAndReleaseAll();
-    }
-
-    private void begin(int stream, Optional<String> space, Form form) {
-        end(stream);
-        space.ifPresent(name -> bodies.put(stream, new PassedBody(name, form, caller, kept)));
-        if (bodies.size() > Limits.CALLS_PER_CONNECTION) {
-            end(bodies.keySet().iterator().next());
-        }
-    }
-
-    private void take(int stream, ByteBuf bytes, boolean last) {
-        PassedBody body = bodies.get(stream);
-        if (body != null) {
-            body.take(bytes.duplicate());
-        }
-        if (last) {
-            end(stream);
-        }
-    }
-
-    private void end(int stream) {
-        PassedBody body = bodies.remove(stream);
-        if (body != null) {
-            body.end();
-        }
-    }
-
-    private final class Choice extends ByteToMessageDecoder {
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (in.readableBytes() < Integer.BYTES) {
-                return;
-            }
-            if (in.getInt(in.readerIndex())
-                    == Http2CodecUtil.connectionPrefaceBuf().getInt(0)) {
-                context.pipeline().addLast(new Frames());
-            } else {
-                var limits = new HttpDecoderConfig()
-                        .setMaxInitialLineLength(Limits.HEADER_BYTES)
-                        .setMaxHeaderSize(Limits.HEADER_BYTES);
-                context.pipeline().addLast(new HttpRequestDecoder(limits), new Requests());
-            }
-            context.pipeline().remove(this);
-        }
-    }
-
-    private final class Requests extends SimpleChannelInboundHandler<HttpObject> {
-        private final @Nullable OwedReplies owed = caller.pipeline().get(OwedReplies.class);
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-            if (owed != null) {
-                owed.onRequest(part);
-            }
-            if (part instanceof HttpRequest request) {
-                Form form = request.uri().equals(LiveWriters.GRPC_PATH) ? Form.MESSAGE : Form.LINES;
-                begin(ONLY_STREAM, kept.writers.spaceOf(request, caller), form);
-            }
-            if (part instanceof HttpContent content) {
-                take(ONLY_STREAM, content.content(), part instanceof LastHttpContent);
-            }
-        }
-    }
-
-    private final class Frames extends ByteToMessageDecoder {
-        private final Http2FrameReader reader =
-                new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(false, Limits.HEADER_BYTES));
-        private final Streams streams = new Streams();
-        private int prefaceBytes = Http2CodecUtil.connectionPrefaceBuf().readableBytes();
-
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            int skipped = Math.min(prefaceBytes, in.readableBytes());
-            prefaceBytes -= skipped;
-            try {
-                reader.readFrame(context, in.skipBytes(skipped), streams);
-            } catch (Http2Exception invalid) {
-                // The gateway finds the same, and tells the caller. The reader goes on with the next frame if there is
-                // any.
-            }
-        }
-
-        @Override
-        protected void handlerRemoved0(ChannelHandlerContext context) {
-            reader.close();
-        }
-    }
-
-    private final class Streams extends Http2FrameAdapter {
-        @Override
-        public void onHeadersRead(
-                ChannelHandlerContext context, int stream, Http2Headers headers, int padding, boolean last) {
-            if (!last && LiveWriters.GRPC_PATH.equals(String.valueOf(headers.path()))) {
-                begin(
-                        stream,
-                        kept.writers.spaceOfCall(name -> Objects.toString(headers.get(name), null), caller),
-                        Form.MESSAGE);
-            }
-        }
-
-        @Override
-        public void onHeadersRead(
-                ChannelHandlerContext context,
-                int stream,
-                Http2Headers headers,
-                int parent,
-                short weight,
-                boolean exclusive,
-                int padding,
-                boolean last) {
-            onHeadersRead(context, stream, headers, padding, last);
-        }
-
-        @Override
-        public int onDataRead(ChannelHandlerContext context, int stream, ByteBuf data, int padding, boolean last) {
-            take(stream, data, last);
-            return data.readableBytes() + padding;
-        }
-
-        @Override
-        public void onRstStreamRead(ChannelHandlerContext context, int stream, long code) {
-            end(stream);
-        }
+        finder.close();
     }
 }
