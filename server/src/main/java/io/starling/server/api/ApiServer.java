@@ -20,6 +20,7 @@ import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.http.HttpApi;
+import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.api.intake.Loops;
 import io.starling.server.api.standby.Standby;
 import io.starling.server.api.watch.StreamOwners;
@@ -100,16 +101,23 @@ public final class ApiServer implements AutoCloseable {
     /** Returns once the port is bound. */
     public static ApiServer start(Ports ports, Setup setup, NodeRoom room) throws IOException {
         long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
-        return start(
-                ports, setup, room, bufferBytes, (int) Math.min(Limits.CONNECTIONS, bufferBytes / Holdings.FREE_BYTES));
+        int connections = (int) Math.min(Limits.CONNECTIONS, bufferBytes / Holdings.FREE_BYTES);
+        return start(ports, setup, room, bufferBytes, connections, CallerFiles.ofProcess());
     }
 
-    static ApiServer start(Ports ports, Setup setup, NodeRoom room, long bufferBytes, int mostConnections)
+    static ApiServer start(Ports ports, Setup setup, NodeRoom room, long bufferBytes, int connections, CallerFiles files)
             throws IOException {
+        int mostConnections = Math.min(connections, files.most(CallerFiles.Use.PLACE));
+        if (mostConnections < connections) {
+            LOG.warn(
+                    "This node takes only {} connections, since it may open only {} files. Raise `ulimit -Hn` to 32768.",
+                    mostConnections,
+                    files.limit);
+        }
         Tls tls = setup.tls();
         SslContext toNodes = tls == null ? null : tls.toNodes();
         Workers workers = new Workers(setup.threads());
-        Loops loops = new Loops(setup.threads(), ports.writes()::nanos);
+        Loops loops = new Loops(setup.threads(), ports.writes()::nanos, files);
         Budget memory = new Budget(
                 "buffers for callers; try again, ask for less, or give it more heap",
                 bufferBytes,

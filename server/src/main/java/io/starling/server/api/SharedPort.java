@@ -18,6 +18,7 @@ import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Places;
+import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.api.intake.Closing;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
@@ -26,6 +27,7 @@ import io.starling.server.api.standby.StampedBytes;
 import io.starling.server.api.standby.Standby;
 import io.starling.server.net.Goodbye;
 import io.starling.server.net.Tls;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
@@ -70,6 +72,7 @@ final class SharedPort {
     private final Access access;
     private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
     private final Places places;
+    private final ObjectLinkedOpenHashSet<Connection> surplusOnes = new ObjectLinkedOpenHashSet<>();
     private int tokensVersion;
     private volatile boolean ticking;
     private boolean accepted;
@@ -129,8 +132,31 @@ final class SharedPort {
         }
     }
 
-    private boolean findsPlace(Connection connection) {
-        return access.isOpen() ? connections.size() <= mostConnections : places.enter(connection);
+    /** Why it is surplus, or null. */
+    private @Nullable String findPlace(Connection connection) {
+        if (!connection.files.allows(CallerFiles.Use.SERVED_CALLER)) {
+            boolean isFull = access.isOpen() && connections.size() > mostConnections && !standby.isOn();
+            return isFull ? Places.refusal(mostConnections) : connection.files.refusal();
+        }
+        boolean finds = access.isOpen() ? connections.size() <= mostConnections : places.enter(connection);
+        return finds ? null : Places.refusal(mostConnections);
+    }
+
+    /** While files run out, each takes that of the one which has had longest to ask and be refused. */
+    private void onSurplus(Connection connection) {
+        Connection oldest;
+        synchronized (surplusOnes) {
+            surplusOnes.add(connection);
+            oldest = connection.files.allows(CallerFiles.Use.REFUSED_CALLER) ? null : surplusOnes.removeFirst();
+        }
+        connection.whenClosing(() -> {
+            synchronized (surplusOnes) {
+                surplusOnes.remove(connection);
+            }
+        });
+        if (oldest != null) {
+            oldest.abortAfter(0);
+        }
     }
 
     Collection<Channel> connections() {
@@ -153,7 +179,10 @@ final class SharedPort {
     private final class FirstBytes extends ByteToMessageDecoder implements Closing.LastReader {
         private final Connection connection;
         private @Nullable Future<?> timeout;
-        private boolean surplus;
+
+        /** Why it has no place, if it has none. */
+        private @Nullable String surplus;
+
         private boolean passedHere;
 
         /** Without TLS nodes trust whoever reaches them, on their own port too. */
@@ -176,15 +205,20 @@ final class SharedPort {
                 EventLoop acceptor = connection.parent().eventLoop();
                 acceptor.execute(() -> onCalled(acceptor));
             }
-            surplus = passedHere ? surplus : !findsPlace(connection);
+            if (!passedHere) {
+                surplus = findPlace(connection);
+                if (surplus != null) {
+                    onSurplus(connection);
+                }
+            }
             if (tls != null && !passedHere) {
                 connection.expectHandshake();
                 context.pipeline().addBefore(context.name(), null, new Goodbye());
                 context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
             timeout = context.executor()
-                    .schedule(() -> connection.close(), surplus ? SURPLUS_SECONDS : SILENT_SECONDS, TimeUnit.SECONDS);
-            if (!surplus && !passedHere && standby.isOn()) {
+                    .schedule(() -> connection.close(), surplus != null ? SURPLUS_SECONDS : SILENT_SECONDS, TimeUnit.SECONDS);
+            if (surplus == null && !passedHere && standby.isOn()) {
                 connection.config().setAutoRead(false);
                 endSearch = standby.findWay(connection, this::onWay);
             }
@@ -269,8 +303,8 @@ final class SharedPort {
             } else if (mayBeNode && opening == GatewayLink.OPENING) {
                 in.skipBytes(Integer.BYTES);
                 takeLink(context, in);
-            } else if (surplus) {
-                takeSurplus(context, in);
+            } else if (surplus != null) {
+                takeSurplus(context, in, surplus);
             } else if (way == null && connection.isCrowded() && StreamOpenings.startsWithOne(in)) {
                 // The crowd's other connections may bring writes, whose time counts until they are read.
                 setAside = true;
@@ -290,7 +324,7 @@ final class SharedPort {
             }
         }
 
-        private void takeSurplus(ChannelHandlerContext context, ByteBuf in) {
+        private void takeSurplus(ChannelHandlerContext context, ByteBuf in, String reason) {
             if (in.readableBytes() < Standby.FIRST_BYTES) {
                 return;
             }
@@ -301,12 +335,12 @@ final class SharedPort {
                 serve(false);
             } else if (isGrpc || WRITE.startsWith(start(in))) {
                 // Its calls are refused one by one, so that its live writes are accounted for.
-                Places.deny(connection, mostConnections);
+                Places.deny(connection, reason);
                 connection.abortAfter(SURPLUS_SECONDS);
                 serve(isGrpc);
             } else {
                 setAside = true;
-                context.writeAndFlush(unavailable(Places.refusal(mostConnections)));
+                context.writeAndFlush(unavailable(reason));
                 connection.close();
             }
         }
@@ -331,7 +365,7 @@ final class SharedPort {
 
         /** A node that stands by takes none, so no two can pass to each other. Nor does one that refuses. */
         private void takeLink(ChannelHandlerContext context, ByteBuf rest) {
-            if (surplus
+            if (surplus != null
                     || standby.isOn()
                     || partings.isOn()
                     || Places.take(connection, () -> NODES).isPresent()) {

@@ -8,6 +8,7 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.Channel;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.Ports;
+import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Tls;
@@ -52,20 +53,24 @@ final class Served implements AutoCloseable {
     }
 
     Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections) throws IOException {
-        this(ports, access, tls, bufferBytes, connections, 1);
+        this(ports, access, tls, bufferBytes, connections, 1, CallerFiles.ofProcess());
     }
 
     Served(Ports ports, int loops) throws IOException {
-        this(ports, Access.open(), null, 64 << 20, 1000, loops);
+        this(ports, Access.open(), null, 64 << 20, 1000, loops, CallerFiles.ofProcess());
     }
 
-    private Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections, int loops)
+    Served(Ports ports, Access access, CallerFiles files) throws IOException {
+        this(ports, access, null, 64 << 20, 1000, 1, files);
+    }
+
+    private Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections, int loops, CallerFiles files)
             throws IOException {
         port = TestPorts.take();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         var setup = new ApiServer.Setup(
                 address, "127.0.0.1:" + port, access, tls, loops, metrics.metersOf("public"), () -> metricsText.get());
-        server = ApiServer.start(ports, setup, new NodeRoom(Long.MAX_VALUE), bufferBytes, connections);
+        server = ApiServer.start(ports, setup, new NodeRoom(Long.MAX_VALUE), bufferBytes, connections, files);
     }
 
     HttpResponse<String> get(String path, String... headers) throws Exception {

@@ -3,6 +3,7 @@ package io.starling.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import io.starling.api.PackedResults;
 import io.starling.api.v1.Change;
@@ -38,6 +39,7 @@ class SlowReadersTest {
     private final ScriptedPorts cluster = new ScriptedPorts();
     private Served served;
     private QueryPort.Subscriber gateway;
+    private byte[] lastPing;
 
     @BeforeEach
     void start() throws Exception {
@@ -55,7 +57,7 @@ class SlowReadersTest {
             for (int snapshot = 3; snapshot <= 20; snapshot++) {
                 sendAfter(200, progress(snapshot));
             }
-            write(reader, PONG);
+            answerPing(reader);
 
             assertThat(next(reader)).startsWith("{\"progress\":20,\"stale\":false");
         }
@@ -66,7 +68,7 @@ class SlowReadersTest {
         try (Socket reader = openBehind()) {
             sendAfter(200, progress(3));
             pass(500);
-            write(reader, PONG);
+            answerPing(reader);
 
             assertThat(next(reader)).startsWith("{\"progress\":3,\"stale\":true");
         }
@@ -88,7 +90,7 @@ class SlowReadersTest {
         try (Socket reader = openWebSocket()) {
             takeProbedLine(reader, 1);
             pass(600);
-            write(reader, PONG);
+            answerPing(reader);
             awaitRead(reader);
             takeProbedLine(reader, 2);
 
@@ -117,10 +119,23 @@ class SlowReadersTest {
             sendAfter(100, progress(3));
             assertThat(next(reader)).startsWith("{\"progress\":3,\"stale\":true");
 
-            write(reader, PONG);
+            answerPing(reader);
             awaitRead(reader);
             sendAfter(100, progress(4));
             assertThat(next(reader)).startsWith("{\"progress\":4,\"stale\":false");
+        }
+    }
+
+    @Test
+    void onlyThePongThatRepeatsAPingAnswersIt() throws Exception {
+        try (Socket reader = openWebSocket()) {
+            takeProbedLine(reader, 1);
+            write(reader, PONG, new byte[0]);
+            write(reader, PONG, new byte[lastPing.length]);
+            awaitRead(reader);
+            sendAfter(500, progress(2));
+
+            assertThat(next(reader)).startsWith("{\"progress\":2,\"stale\":true");
         }
     }
 
@@ -207,7 +222,7 @@ class SlowReadersTest {
     private Socket openBehind() throws Exception {
         Socket reader = openWebSocket();
         takeProbedLine(reader, 1);
-        write(reader, PONG);
+        answerPing(reader);
         awaitRead(reader);
         takeProbedLine(reader, 2);
         return reader;
@@ -219,8 +234,8 @@ class SlowReadersTest {
         assertThat(next(reader)).isEqualTo("ping");
     }
 
-    private static void awaitRead(Socket reader) throws IOException {
-        write(reader, PING);
+    private void awaitRead(Socket reader) throws IOException {
+        write(reader, PING, new byte[0]);
         assertThat(next(reader)).isEqualTo("pong");
     }
 
@@ -235,13 +250,18 @@ class SlowReadersTest {
         cluster.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(ms));
     }
 
-    private static void write(Socket reader, int kind) throws IOException {
-        reader.getOutputStream().write(new byte[] {(byte) kind, (byte) 0x80, 0, 0, 0, 0});
+    private void answerPing(Socket reader) throws IOException {
+        write(reader, PONG, lastPing);
     }
 
-    private static String next(Socket reader) throws IOException {
+    private static void write(Socket reader, int kind, byte[] payload) throws IOException {
+        reader.getOutputStream().write(Bytes.concat(new byte[] {(byte) kind, (byte) (0x80 | payload.length), 0, 0, 0, 0}, payload));
+    }
+
+    private String next(Socket reader) throws IOException {
         int kind = reader.getInputStream().read();
         byte[] body = reader.getInputStream().readNBytes(reader.getInputStream().read());
+        lastPing = kind == PING ? body : lastPing;
         return kind == PING ? "ping" : kind == PONG ? "pong" : new String(body, UTF_8);
     }
 

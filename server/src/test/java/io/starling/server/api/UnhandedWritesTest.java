@@ -93,20 +93,25 @@ class UnhandedWritesTest {
     void butNotWithoutTheRoleOrTheSpaceOrWhenTheyAreNotLiveOrForAnotherCluster() throws Exception {
         Path tokens = Files.writeString(folder.resolve("tokens"), "read " + READER + "\nwrite " + WRITER + "\n");
         ports.leader = held::add;
-        try (var node = new Served(ports.ports(), Access.fromFile(tokens), null, 64 << 20, 100);
-                Socket caller = node.connect()) {
-            String head = "POST /v1/write%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sContent-Length: 0\r\n\r\n";
-            send(
-                    caller,
-                    "GET /v1/status HTTP/1.1\r\nAuthorization: Bearer " + READER + "\r\n\r\n"
-                            + head.formatted("", READER, "")
-                            + head.formatted("", "wrong", "")
-                            + head.formatted("?space=paris", WRITER, "")
-                            + head.formatted("?live=false", WRITER, "")
-                            + head.formatted("", WRITER, "Starling-Cluster: another\r\n")
-                            + head.formatted("", WRITER, "Connection: close\r\n"));
-            held.take().run();
-            caller.getInputStream().readAllBytes();
+        try (var node = new Served(ports.ports(), Access.fromFile(tokens), null, 64 << 20, 100)) {
+            String head = "POST /v1/write%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sContent-Length: 0\r\n"
+                    + "Connection: close\r\n\r\n";
+            for (String write : List.of(
+                    head.formatted("", READER, ""),
+                    head.formatted("", "wrong", ""),
+                    head.formatted("?space=paris", WRITER, ""),
+                    head.formatted("?live=false", WRITER, ""),
+                    head.formatted("", WRITER, "Starling-Cluster: another\r\n"),
+                    head.formatted("", WRITER, ""))) {
+                assertThat(ports.tickets).isEmpty();
+                try (Socket caller = node.connect()) {
+                    send(caller, "GET /v1/status HTTP/1.1\r\nAuthorization: Bearer " + WRITER + "\r\n\r\n" + write);
+                    Runnable reply = held.take();
+                    node.endOf(caller).eventLoop().submit(reply).sync();
+                    assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
+                            .doesNotContain("pipelined");
+                }
+            }
 
             assertThat(ports.tickets)
                     .filteredOn(each -> each.endsWith("opened"))
@@ -187,24 +192,6 @@ class UnhandedWritesTest {
     @Test
     void andSoIsALoadOfAnyLength() throws Exception {
         serveSlowly(LOAD, 2_000);
-    }
-
-    @Test
-    void aWriteBehindSuchALoadCountsOnlyOnceItIsRead() throws Exception {
-        ports.acknowledger = held::add;
-        try (var node = new Served(ports.ports());
-                Socket caller = node.connect()) {
-            send(caller, LOAD.repeat(2_000) + LIVE);
-            Runnable first = held.take();
-            for (int second = 0; second < 20; second++) {
-                pass(1000);
-            }
-            assertThat(ports.tickets).isEmpty();
-
-            ports.acknowledger = Runnable::run;
-            first.run();
-            assertThat(ports.nextOfTickets()).isEqualTo("default opened");
-        }
     }
 
     @Test

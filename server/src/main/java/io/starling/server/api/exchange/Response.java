@@ -133,7 +133,7 @@ public final class Response {
         return started;
     }
 
-    boolean isEnded() {
+    public boolean isEnded() {
         return ended;
     }
 

@@ -81,7 +81,7 @@ public final class Places {
         move(guest, strangers);
         connection.attr(UNPLACED).setIfAbsent(new ArrayDeque<>(2));
         connection.attr(UNPLACED).get().add(guest);
-        var unused = connection.closeFuture().addListener(closed -> move(guest, null));
+        connection.whenClosing(() -> move(guest, null));
         return true;
     }
 
@@ -93,9 +93,9 @@ public final class Places {
         }
     }
 
-    /** For one beyond the limit of a node without tokens, which shares nothing out. */
-    public static void deny(Connection connection, int most) {
-        connection.attr(DENIAL).set(refusal(most));
+    /** For one beyond the limit of files, or that of a node without tokens, which shares nothing out. */
+    public static void deny(Connection connection, String reason) {
+        connection.attr(DENIAL).set(reason);
     }
 
     /** For a connection that has shown a role. Returns why it has no place, or empty. It keeps its first holder. */

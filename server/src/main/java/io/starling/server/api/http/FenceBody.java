@@ -149,7 +149,7 @@ final class FenceBody implements Body, Lines.Taker {
             }
             if (replies.size() >= LineOutput.PIECE_BYTES) {
                 if (spool == null) {
-                    spool = new Spool(exchange.response, disk);
+                    spool = new Spool(exchange, disk);
                     exchange.whenOver(spool::close);
                 }
                 spool.add(replies.array(), replies.size());

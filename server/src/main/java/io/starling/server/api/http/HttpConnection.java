@@ -27,8 +27,11 @@ import io.starling.server.api.intake.UnreadRequests;
 import io.starling.server.api.watch.WebSocket;
 import io.starling.server.net.Goodbye;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +61,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
 
     private final QueuedWrites queued = new QueuedWrites();
+    private final Pipelining pipelining;
+
+    /** The live writes among those that are invalid for their place in the queue. */
+    private final Set<HttpObject> hidden = Collections.newSetFromMap(new IdentityHashMap<>(0));
+
     private final StuckSender stuck;
     private final @Nullable Goodbye goodbye;
     private @Nullable Exchange exchange;
     private @Nullable Exchange slow;
     private @Nullable UnreadRequests unread;
     private boolean lookDue;
+    private boolean isInRead;
     private long aheadBytes;
     private long headBytes;
 
@@ -90,6 +99,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         this.channel = channel;
         this.routes = routes;
         writers = routes.writers;
+        pipelining = new Pipelining(channel, writers, MOST_AHEAD_BYTES);
         this.budget = budget;
         this.workers = workers;
         stuck = new StuckSender(
@@ -102,6 +112,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        isInRead = true;
         Optional<ChannelHandler> taker = exchange == null && !skimming && message instanceof HttpRequest request
                 ? takers.apply(channel, request)
                 : Optional.empty();
@@ -109,8 +120,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             context.pipeline().replace(this, null, taker.get());
             context.fireChannelRead(message);
         } else if (message instanceof HttpObject part) {
-            if ((exchange != null || skimming) && part instanceof HttpRequest later) {
-                onQueued(later);
+            if (part instanceof HttpRequest request) {
+                onHead(request);
+            }
+            if (part instanceof LastHttpContent) {
+                pipelining.onRequestEnd(ahead.isEmpty() && exchange != null && exchange.response.isEnded());
             }
             count(part);
             ahead.add(part);
@@ -120,6 +134,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             }
         } else {
             ReferenceCountUtil.release(message);
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        isInRead = false;
+        if (exchange == null) {
+            pipelining.onIdle();
         }
     }
 
@@ -240,10 +262,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         }
     }
 
+    private void onHead(HttpRequest request) {
+        if (pipelining.isHidden(request, exchange != null && !exchange.response.isEnded())) {
+            hidden.add(request);
+        }
+        if (exchange != null || skimming) {
+            onQueued(request);
+        }
+    }
+
     private void onQueued(HttpRequest request) {
         pipelines = true;
         watchUnread(request);
-        Optional<String> live = writers.spaceOf(request, channel);
+        Optional<String> live = hidden.contains(request) ? Optional.empty() : writers.spaceOf(request, channel);
         loads = live.isEmpty() && request.uri().startsWith(WriteBody.PATH);
         if (live.isPresent()) {
             queued.add(request, writers.open(live.get(), channel.earliestNanos()));
@@ -257,6 +288,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     private void discardAhead() {
         for (HttpObject part = ahead.poll(); part != null; part = ahead.poll()) {
             queued.discard(part);
+            hidden.remove(part);
             ReferenceCountUtil.release(part);
         }
         aheadBytes = 0;
@@ -279,6 +311,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         }
         if (skimming) {
             discardAhead();
+        }
+        if (exchange == null && !isInRead) {
+            pipelining.onIdle();
         }
         channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
         lookAhead();
@@ -349,7 +384,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(started));
             }
-            Exchange.Task serving = routes.admit(started);
+            Exchange.Task serving = hidden.remove(request) ? Pipelining::refuse : routes.admit(started);
             started.setPatient(
                     Routes.opensStream(request) || (channel.isPaced() && (pipelines || !Routes.isQuick(request))));
             started.run(serving);

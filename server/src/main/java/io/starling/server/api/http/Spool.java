@@ -1,8 +1,10 @@
 package io.starling.server.api.http;
 
+import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.intake.CallerFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,21 +23,25 @@ final class Spool {
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
 
     private final Response response;
+    private final CallerFiles files;
     private final Budget.Account disk;
     private @Nullable FileChannel file;
     private long readAt;
     private long writeAt;
-    private boolean overBudget;
+    private boolean hasTakenFile;
+    private @Nullable String refusal;
 
-    Spool(Response response, Budget budget) {
-        this.response = response;
+    Spool(Exchange exchange, Budget budget) {
+        response = exchange.response;
+        files = exchange.channel.files;
         this.disk = budget.open();
     }
 
     void add(byte[] piece, int length) throws IOException {
-        overBudget |= !disk.add(length);
+        refusal = disk.add(length) ? refusal : disk.refusal();
         try {
             if (file == null) {
+                takeFile();
                 file = FileChannel.open(
                         Files.createTempFile("starling-replies", null),
                         StandardOpenOption.READ,
@@ -49,6 +55,15 @@ final class Spool {
             LOG.warn("Hanging up on a writer: its unread replies do not fit in java.io.tmpdir: {}", failure.toString());
             throw failure;
         }
+    }
+
+    /** One of the last is enough to answer the lines that were taken. */
+    private void takeFile() throws IOException {
+        hasTakenFile = hasTakenFile || files.take(CallerFiles.Use.CALL);
+        if (!hasTakenFile) {
+            throw new IOException(files.refusal());
+        }
+        refusal = files.allows(CallerFiles.Use.SERVED_CALLER) ? refusal : files.refusal();
     }
 
     /** Sends as much of the file as the socket has room for. */
@@ -78,11 +93,15 @@ final class Spool {
     /** Why the caller should stop adding, or null. Once set, it stays. */
     @Nullable
     String refusal() {
-        return overBudget ? disk.refusal() : null;
+        return refusal;
     }
 
     void close() {
         disk.close();
+        if (hasTakenFile) {
+            hasTakenFile = false;
+            files.give();
+        }
         try {
             if (file != null) {
                 file.close();

@@ -347,7 +347,7 @@ final class WriteBody implements Body, Lines.Taker {
 
     private Spool spool() {
         if (spool == null) {
-            spool = new Spool(exchange.response, disk);
+            spool = new Spool(exchange, disk);
             exchange.whenOver(spool::close);
         }
         return spool;

@@ -2,6 +2,7 @@ package io.starling.server.api.intake;
 
 import io.starling.cluster.env.Freshness;
 import io.starling.server.net.Goodbye;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ public final class Closing {
         /** More was sent than will ever be read. */
         void onBytesLost();
     }
+
+    /** Completes once the connection serves its caller no longer. */
+    final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
 
     private final Connection connection;
     private @Nullable LastReader reader;
@@ -87,6 +91,7 @@ public final class Closing {
     }
 
     private void cutOff() {
+        ended.complete(null);
         if (reader == null || !connection.isOpen()) {
             closeSocket();
             return;
@@ -103,7 +108,7 @@ public final class Closing {
             closeSocket(); // No write can have been sent yet.
             return;
         }
-        if (inputEnded || aborted) {
+        if (inputEnded || aborted || !connection.files.allows(CallerFiles.Use.LINGERING)) {
             boolean isAllRead = readRest();
             if (inputEnded || !reader.awaitsWrites()) {
                 accountAndClose(isAllRead);
@@ -124,8 +129,8 @@ public final class Closing {
     }
 
     private void accountAndClose(boolean isAllRead) {
-        // A reset has discarded what waited at the sender.
-        if (reader != null && (!isAllRead || (heldBack && reset))) {
+        // What was held back may still be at the sender, or may have been discarded there.
+        if (reader != null && (!isAllRead || (heldBack && (reset || !inputEnded)))) {
             reader.onBytesLost();
         }
         closeSocket();

@@ -41,6 +41,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** That of its caller, from {@link Networks}. */
     public final String network;
 
+    /** Its socket is one of them. */
+    public final CallerFiles files;
+
     /** The earliest at which it may have been made. */
     final long openedNanos;
 
@@ -63,12 +66,15 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean readsAhead;
     private boolean hasTurn;
     private long readBytes;
+    private long bytesBeforeLastRead;
+    private boolean wasEmptied;
     private volatile boolean ignored;
     private boolean blocked;
     private boolean behindOtherTraffic;
 
-    Connection(Channel listener, SocketChannel socket, long openedNanos) {
+    Connection(Channel listener, SocketChannel socket, long openedNanos, CallerFiles files) {
         super(listener, socket);
+        this.files = files;
         network = Networks.of(socket.socket().getInetAddress());
         this.openedNanos = openedNanos;
         earliestNanos = openedNanos;
@@ -144,6 +150,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** Whether it is closed, or is open only for its last reader. Any thread may ask. */
     public boolean isClosing() {
         return closing.hasBegun() || !isOpen();
+    }
+
+    /** Runs when it is cut off or closed, whichever is first. */
+    public void whenClosing(Runnable task) {
+        var unused = closing.ended.thenRun(task);
     }
 
     /** Its protocol throws away all that follows, so its last reader must account for that. Any thread may call. */
@@ -324,7 +335,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
         if (count < 0) {
             closing.onInputEnded(false);
         }
+        bytesBeforeLastRead = readBytes;
         readBytes += Math.max(0, count);
+        wasEmptied = count < mostBytes;
         return count;
     }
 
@@ -412,6 +425,12 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     @Override
+    protected void doClose() throws Exception {
+        super.doClose();
+        closing.ended.complete(null);
+    }
+
+    @Override
     protected AbstractNioUnsafe newUnsafe() {
         return new NioByteUnsafe() {
             @Override
@@ -444,8 +463,17 @@ public final class Connection extends NioSocketChannel implements Backlog {
         }
     }
 
-    long readBytes() {
+    /** Those too, as of the last read. That seldom takes a call of the system. */
+    public long bytesKnownToHaveArrived() {
+        return wasEmptied ? readBytes : arrivedBytes();
+    }
+
+    public long readBytes() {
         return readBytes;
+    }
+
+    public long bytesBeforeLastRead() {
+        return bytesBeforeLastRead;
     }
 
     private int unreadBytes() throws IOException {

@@ -34,11 +34,14 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         @Override
         @SuppressWarnings("FutureReturnValueIgnored") // A failure closes it.
         public void run() {
-            var made = new Connection(Listener.this, socket, openedNanos);
+            var made = new Connection(Listener.this, socket, openedNanos, files);
             connection = made;
             setUp.accept(made);
             reader.register(made);
-            made.closeFuture().addListener(unused -> reader.onClosed());
+            made.closeFuture().addListener(unused -> {
+                reader.onClosed();
+                files.give();
+            });
         }
 
         boolean isAnsweredFor() {
@@ -48,6 +51,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
     }
 
     private final Loop loop;
+    private final CallerFiles files;
     private final Runnable onCalled;
     private final Runnable onAccepted;
     private final KernelQueue queue;
@@ -59,6 +63,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
 
     Listener(
             Loop loop,
+            CallerFiles files,
             Supplier<Loop> readers,
             boolean handshakes,
             Runnable onCalled,
@@ -70,6 +75,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         this.readers = readers;
         this.setUp = setUp;
         this.loop = loop;
+        this.files = files;
         queue = new KernelQueue(loop, loop.clock.getAsLong());
     }
 
@@ -87,7 +93,11 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         onCalled.run();
         for (int count = 0; count < MOST_AT_ONCE; count++) {
             long nowNanos = loop.clock.getAsLong();
-            SocketChannel socket = javaChannel().accept();
+            if (!files.take(CallerFiles.Use.NEWCOMER)) {
+                awaitFile();
+                break;
+            }
+            SocketChannel socket = acceptOrGiveBack();
             if (socket == null) {
                 queue.onEmptied(nowNanos, true);
                 break;
@@ -100,6 +110,28 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         }
         onAccepted.run();
         return 0;
+    }
+
+    private @Nullable SocketChannel acceptOrGiveBack() throws IOException {
+        SocketChannel socket = null;
+        try {
+            socket = javaChannel().accept();
+            return socket;
+        } finally {
+            if (socket == null) {
+                files.give();
+            }
+        }
+    }
+
+    /** That is soon, since the last files are held only by those who are being refused. */
+    private void awaitFile() {
+        config().setAutoRead(false);
+        files.whenFree(() -> loop.addChore(() -> {
+            if (isOpen()) {
+                config().setAutoRead(true);
+            }
+        }));
     }
 
     /** The kernel would reset the connections that it has made and not yet handed on. */
@@ -116,7 +148,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
 
     @Override
     public OptionalLong waitingSince(long polledNanos) {
-        // Netty stops accepting for a second when the process is out of files.
+        // It stops accepting while there is no file for another caller.
         if (config().isAutoRead()) {
             queue.onPolled();
         }

@@ -35,20 +35,22 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
             Comparator.comparing(Loop::isBusy).thenComparingInt(Loop::connections);
 
     private final LongSupplier clock;
+    private final CallerFiles files;
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicLong handedNanos;
     private final Allowance allowance;
     private volatile Runnable onAccepted = () -> {};
 
     /** @param threads how many loops share the connections */
-    public Loops(int threads, LongSupplier clock) {
-        this(threads, clock, new Allowance(clock));
+    public Loops(int threads, LongSupplier clock, CallerFiles files) {
+        this(threads, clock, files, new Allowance(clock));
     }
 
-    private Loops(int threads, LongSupplier clock, Allowance allowance) {
+    private Loops(int threads, LongSupplier clock, CallerFiles files, Allowance allowance) {
         super(threads + 1, new DefaultThreadFactory("public", true), NioIoHandler.newFactory(), clock, allowance);
         this.allowance = allowance;
         this.clock = clock;
+        this.files = files;
         handedNanos = new AtomicLong(clock.getAsLong());
         forEach(loop -> loops.add((Loop) loop));
         loops.forEach(loop -> loop.execute(() -> {})); // Starts its thread.
@@ -66,7 +68,7 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
      * @param onCalled runs on the accepting loop before it takes some connections
      */
     public ChannelFactory<ServerChannel> listeners(boolean handshakes, Runnable onCalled, Consumer<Connection> setUp) {
-        return () -> new Listener(loops.get(0), this::loopForNext, handshakes, onCalled, () -> onAccepted.run(), setUp);
+        return () -> new Listener(loops.get(0), files, this::loopForNext, handshakes, onCalled, () -> onAccepted.run(), setUp);
     }
 
     private Loop loopForNext() {

@@ -11,6 +11,8 @@ import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.OpenWrites;
+import io.starling.server.api.guard.Places;
+import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Goodbye;
@@ -190,7 +192,7 @@ public final class Standby {
                 unread.end();
             }
         });
-        linked.thenAccept(up -> connect(caller.eventLoop(), up.address, gateway -> {
+        linked.thenAccept(up -> connectFor(caller, up.address, gateway -> {
             if (gateway == null) {
                 found.complete(null);
                 return;
@@ -229,6 +231,24 @@ public final class Standby {
             waiting.forEach(caller -> caller.complete(up));
             waiting.clear();
         }
+    }
+
+    private void connectFor(Connection caller, String address, Consumer<@Nullable Channel> then) {
+        if (!caller.files.take(CallerFiles.Use.CALL)) {
+            caller.post(() -> {
+                Places.deny(caller, caller.files.refusal());
+                then.accept(null);
+            });
+            return;
+        }
+        connect(caller.eventLoop(), address, gateway -> {
+            if (gateway == null) {
+                caller.files.give();
+            } else {
+                gateway.closeFuture().addListener(closed -> caller.files.give());
+            }
+            then.accept(gateway);
+        });
     }
 
     private void connect(EventLoop loop, String address, Consumer<@Nullable Channel> then) {

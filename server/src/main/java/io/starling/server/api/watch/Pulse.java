@@ -1,10 +1,14 @@
 package io.starling.server.api.watch;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Standstill;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * A WebSocket's pings. They tell how far its peer has read, and end it if that has vanished: the kernel would take a quiet
@@ -21,7 +25,7 @@ final class Pulse {
     private static final long LONGEST_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Exchange exchange;
-    private Runnable ping = () -> {};
+    private Consumer<ByteBuf> pings = payload -> {};
     private long pingedNanos;
     private long quietSince;
     private int unanswered;
@@ -29,6 +33,10 @@ final class Pulse {
     private long bytesBeforePing;
 
     private long probedNanos = Budget.NOT_WAITING;
+
+    /** It starts anywhere, since a heartbeat may have a counter of its own. */
+    private long probeNumber = ThreadLocalRandom.current().nextLong();
+
     private long sentWhenProbed;
     private long tripNanos = LONGEST_TRIP_NANOS;
 
@@ -41,12 +49,9 @@ final class Pulse {
         this.exchange = exchange;
     }
 
-    /** Takes what sends a ping, which every peer must answer. */
-    void start(Runnable sendPing) {
-        ping = () -> {
-            pingedNanos = exchange.memory.nanos();
-            sendPing.run();
-        };
+    /** Takes what sends a ping with this payload, which every peer must repeat in a pong. */
+    void start(Consumer<ByteBuf> sendPing) {
+        pings = sendPing;
         onSignOfLife();
         Future<?> timer = exchange.channel.eventLoop().scheduleWithFixedDelay(this::check, 1, 1, TimeUnit.SECONDS);
         var unused = exchange.channel.closeFuture().addListener(closed -> timer.cancel(false));
@@ -58,17 +63,26 @@ final class Pulse {
         sentWhenHeard = exchange.response.leftBytes();
     }
 
-    /** One is under way at a time, so that any pong answers it. */
+    /** One is under way at a time, and every ping has its number until it is answered. */
     void probe() {
         if (probedNanos == Budget.NOT_WAITING) {
             probedNanos = exchange.memory.nanos();
             sentWhenProbed = exchange.response.leftBytes();
-            ping.run();
+            probeNumber++;
+            ping();
         }
     }
 
-    void onPong() {
-        if (probedNanos != Budget.NOT_WAITING) {
+    private void ping() {
+        pingedNanos = exchange.memory.nanos();
+        pings.accept(probedNanos == Budget.NOT_WAITING ? Unpooled.EMPTY_BUFFER : Unpooled.copyLong(probeNumber));
+    }
+
+    /** A peer may also send pongs unasked, as a heartbeat, however far behind it is. */
+    void onPong(ByteBuf payload) {
+        if (probedNanos != Budget.NOT_WAITING
+                && payload.readableBytes() == Long.BYTES
+                && payload.getLong(payload.readerIndex()) == probeNumber) {
             tripNanos = Math.min(tripNanos, exchange.memory.nanos() - probedNanos);
             probedNanos = Budget.NOT_WAITING;
             hasAnswered = true;
@@ -104,12 +118,12 @@ final class Pulse {
                 bytesBeforePing = Math.min(unreadBytes, 2L * WatchStream.SOCKET_BYTES);
             }
             if (unanswered++ < MOST_UNANSWERED + bytesBeforePing / BYTES_PER_PING) {
-                ping.run();
+                ping();
             } else {
                 exchange.channel.abortAfter(0);
             }
         } else if (exchange.memory.nanos() - pingedNanos >= ASK_NANOS && awaitsPong()) {
-            ping.run(); // A peer may drop a pong while it is busy sending.
+            ping(); // A peer may drop a pong while it is busy sending.
         }
     }
 }

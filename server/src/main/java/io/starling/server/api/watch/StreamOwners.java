@@ -13,6 +13,7 @@ import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.UrlParameters;
+import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -118,8 +119,13 @@ public final class StreamOwners {
         long number = UrlParameters.whole(exchange.request, WatchBody.POST);
         String path = WatchStream.PATH + "/" + id + (number == 0 ? "" : "?" + WatchBody.POST + "=" + number);
         HttpClient http = client();
+        CallerFiles files = exchange.channel.files;
+        if (!files.take(CallerFiles.Use.CALL)) {
+            throw Refusal.unavailable(files.refusal());
+        }
         var unused = CompletableFuture.supplyAsync(() -> URI.create(origin(address) + path))
                 .thenCompose(uri -> http.sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray()))
+                .whenComplete((reply, failure) -> files.give())
                 .whenComplete((reply, failure) -> exchange.run(() -> {
                     if (reply == null) {
                         throw Refusal.unavailable("the stream's node " + address + " does not answer; open a new one");
@@ -146,6 +152,8 @@ public final class StreamOwners {
     /** It has a thread, and most nodes never need it. */
     private synchronized HttpClient client() throws IOException {
         if (client == null) {
+            // Its idle connections are files too, and by default it keeps them all.
+            System.getProperties().putIfAbsent("jdk.httpclient.connectionPoolSize", "64");
             var builder =
                     HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).proxy(HttpClient.Builder.NO_PROXY);
             client = (tls == null ? builder : builder.sslContext(tls.toPublicPorts())).build();

@@ -103,8 +103,8 @@ public final class WebSocket extends ChannelDuplexHandler {
         if (!(message instanceof WebSocketFrame frame)) {
             ReferenceCountUtil.release(message); // The end of the request, which is none.
         } else if (frame instanceof PongWebSocketFrame) {
+            pulse.onPong(frame.content());
             frame.release();
-            pulse.onPong();
         } else if (frame instanceof CloseWebSocketFrame) {
             if (closing) {
                 frame.release();
@@ -141,9 +141,9 @@ public final class WebSocket extends ChannelDuplexHandler {
             new Handshaker().handshake(context.channel(), whole, null, promise);
             // Only now, since the handshake's own response comes through here.
             frames = context.pipeline().context(WebSocketFrameEncoder.class);
-            pulse.start(() -> {
+            pulse.start(payload -> {
                 if (!closing) {
-                    context.writeAndFlush(new PingWebSocketFrame());
+                    context.writeAndFlush(new PingWebSocketFrame(payload));
                 }
             });
         } else if (frames == null || !(message instanceof HttpContent piece)) {

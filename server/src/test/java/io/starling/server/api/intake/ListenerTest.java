@@ -32,7 +32,7 @@ class ListenerTest {
     private static final int BYTES_EACH = 48 << 10;
 
     private final AtomicLong nowNanos = new AtomicLong();
-    private final Loops loops = new Loops(1, nowNanos::get);
+    private final Loops loops = new Loops(1, nowNanos::get, CallerFiles.ofProcess());
     private final AtomicLong longestLagNanos = new AtomicLong();
     private final Semaphore readBytes = new Semaphore(0);
     private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();

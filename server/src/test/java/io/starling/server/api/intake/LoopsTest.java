@@ -22,7 +22,7 @@ class LoopsTest {
     @ParameterizedTest(name = "with {0} threads, on {1}")
     @CsvSource({"1,1", "2,1", "3,1", "4,2", "8,4"})
     void fourConnectionsAreSpreadOnlyOnALargeNode(int threads, int used) throws Exception {
-        var loops = new Loops(threads, () -> 0);
+        var loops = new Loops(threads, () -> 0, CallerFiles.ofProcess());
         BlockingQueue<Thread> readers = new LinkedBlockingQueue<>();
         Set<Thread> distinct = new HashSet<>();
         try (Closer sockets = Closer.create()) {

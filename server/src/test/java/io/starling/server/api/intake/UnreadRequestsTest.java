@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class UnreadRequestsTest implements UnreadRequests.Reader {
     private final AtomicLong nowNanos = new AtomicLong();
-    private final Loops loops = new Loops(1, nowNanos::get);
+    private final Loops loops = new Loops(1, nowNanos::get, CallerFiles.ofProcess());
     private final List<Long> ticketsFrom = new CopyOnWriteArrayList<>();
     private volatile boolean skims;
 
