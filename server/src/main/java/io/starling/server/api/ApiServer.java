@@ -105,7 +105,8 @@ public final class ApiServer implements AutoCloseable {
         return start(ports, setup, room, bufferBytes, connections, CallerFiles.ofProcess());
     }
 
-    static ApiServer start(Ports ports, Setup setup, NodeRoom room, long bufferBytes, int connections, CallerFiles files)
+    static ApiServer start(
+            Ports ports, Setup setup, NodeRoom room, long bufferBytes, int connections, CallerFiles files)
             throws IOException {
         int mostConnections = Math.min(connections, files.most(CallerFiles.Use.PLACE));
         if (mostConnections < connections) {

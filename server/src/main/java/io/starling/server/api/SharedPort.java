@@ -217,7 +217,10 @@ final class SharedPort {
                 context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
             timeout = context.executor()
-                    .schedule(() -> connection.close(), surplus != null ? SURPLUS_SECONDS : SILENT_SECONDS, TimeUnit.SECONDS);
+                    .schedule(
+                            () -> connection.close(),
+                            surplus != null ? SURPLUS_SECONDS : SILENT_SECONDS,
+                            TimeUnit.SECONDS);
             if (surplus == null && !passedHere && standby.isOn()) {
                 connection.config().setAutoRead(false);
                 endSearch = standby.findWay(connection, this::onWay);

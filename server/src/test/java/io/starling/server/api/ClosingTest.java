@@ -124,7 +124,10 @@ class ClosingTest {
         for (Way way : Way.values()) {
             close(new Script(load, "", line(1).repeat(1000)), 0, way);
             close(new Script(query(WRITER), "", query(WRITER)), 0, way);
-            close(new Script(preface() + call(1, "/starling.v1.Starling/Watch", WRITER), "", data(1, message(1))), 0, way);
+            close(
+                    new Script(preface() + call(1, "/starling.v1.Starling/Watch", WRITER), "", data(1, message(1))),
+                    0,
+                    way);
         }
 
         assertThat(near.tickets).isEmpty();
@@ -220,10 +223,11 @@ class ClosingTest {
             CountDownLatch release = switch (way) {
                 case UNREAD -> hold(end, end::close);
                 case RESET -> hold(end, () -> end.abortAfter(0));
-                case CROSSING -> holdAfter(end, () -> {
-                    end.close();
-                    hangUp.run();
-                });
+                case CROSSING ->
+                    holdAfter(end, () -> {
+                        end.close();
+                        hangUp.run();
+                    });
             };
             send(caller, all.substring(split));
             socket.shutdownOutput();
@@ -296,7 +300,10 @@ class ClosingTest {
             case GRPC_OVER_HTTP1 ->
                 new Script(
                         "",
-                        head(LiveWriters.GRPC_PATH, token, "Content-Type: application/grpc\r\nTransfer-Encoding: chunked"),
+                        head(
+                                LiveWriters.GRPC_PATH,
+                                token,
+                                "Content-Type: application/grpc\r\nTransfer-Encoding: chunked"),
                         opening(message(seq)));
         };
     }
@@ -330,7 +337,13 @@ class ClosingTest {
     /** The first call of a connection puts its headers into HPACK's table, and a later one refers to that. */
     private static String call(int stream, String path, String token) {
         List<String> shared = List.of(
-                ":authority", "127.0.0.1", "content-type", "application/grpc", "te", "trailers", "authorization",
+                ":authority",
+                "127.0.0.1",
+                "content-type",
+                "application/grpc",
+                "te",
+                "trailers",
+                "authorization",
                 "Bearer " + token);
         var block = new StringBuilder("\203\206\0" + text(":path") + text(path));
         for (int pair = 0; pair < shared.size() / 2; pair++) {
@@ -355,7 +368,11 @@ class ClosingTest {
                 .addWrites(Write.newBuilder().setId("car").setSeq(seq).setLon(1).setLat(1))
                 .build()
                 .toByteArray();
-        return Unpooled.buffer().writeByte(0).writeInt(request.length).writeBytes(request).toString(ISO_8859_1);
+        return Unpooled.buffer()
+                .writeByte(0)
+                .writeInt(request.length)
+                .writeBytes(request)
+                .toString(ISO_8859_1);
     }
 
     private static String frame(byte type, Http2Flags flags, int stream, String payload) {

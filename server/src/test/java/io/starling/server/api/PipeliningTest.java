@@ -36,7 +36,11 @@ class PipeliningTest {
         String tokens = "read,write writer-0123456789\nread reader-0123456789\nwrite paris-0123456789 space=paris\n";
         ports.onWrite = (seq, arrival) -> applied.add(seq);
         node = new Served(
-                ports.ports(), Access.fromFile(Files.writeString(folder.resolve("tokens"), tokens)), null, 64 << 20, 100);
+                ports.ports(),
+                Access.fromFile(Files.writeString(folder.resolve("tokens"), tokens)),
+                null,
+                64 << 20,
+                100);
     }
 
     @AfterEach
@@ -110,7 +114,7 @@ class PipeliningTest {
 
     private static String write(String parameters, String headers, int seq) {
         String row = "{\"op\":\"remove\",\"id\":\"car\",\"seq\":" + seq + "}\n";
-        return "POST /v1/write" + parameters + " HTTP/1.1\r\n" + headers + "Content-Length: " + row.length() + "\r\n\r\n"
-                + row;
+        return "POST /v1/write" + parameters + " HTTP/1.1\r\n" + headers + "Content-Length: " + row.length()
+                + "\r\n\r\n" + row;
     }
 }

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Readers whose backlog is long in time and small in bytes. The test plays the gateway and the clock. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -72,6 +74,31 @@ class SlowReadersTest {
 
             assertThat(next(reader)).startsWith("{\"progress\":3,\"stale\":true");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"69,false", "70,true"})
+    void aLineHasOnlyWhatIsLeftOfItsFramesTime(int waitMs, boolean stale) throws Exception {
+        try (Socket reader = openBehind()) {
+            pass(200);
+            gateway.frame(progress(3), cluster.nanos() + TimeUnit.MILLISECONDS.toNanos(70));
+            served.get("/readyz");
+            pass(waitMs);
+            answerPing(reader);
+
+            assertThat(next(reader)).startsWith("{\"progress\":3,\"stale\":" + stale);
+        }
+    }
+
+    @Test
+    void soHasAGrpcFrameEvenIfItDoesNotWait() throws Exception {
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();
+        gateway = cluster.subscribers.take();
+        gateway.frame(progress(1), cluster.nanos() + 1);
+        assertThat(call.read().getProgress().getStale()).isFalse();
+        gateway.frame(progress(2), cluster.nanos());
+        assertThat(call.read().getProgress().getStale()).isTrue();
+        call.cancel("done", null);
     }
 
     @Test
@@ -255,7 +282,8 @@ class SlowReadersTest {
     }
 
     private static void write(Socket reader, int kind, byte[] payload) throws IOException {
-        reader.getOutputStream().write(Bytes.concat(new byte[] {(byte) kind, (byte) (0x80 | payload.length), 0, 0, 0, 0}, payload));
+        reader.getOutputStream()
+                .write(Bytes.concat(new byte[] {(byte) kind, (byte) (0x80 | payload.length), 0, 0, 0, 0}, payload));
     }
 
     private String next(Socket reader) throws IOException {

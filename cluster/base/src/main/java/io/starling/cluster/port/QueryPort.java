@@ -41,8 +41,16 @@ public interface QueryPort {
 
     /** The far end of a stream. It is called on the gateway's thread, so it must not block or work for long. */
     interface Subscriber {
+        /** For a frame that calls nothing fresh. */
+        long NO_DEADLINE = Long.MAX_VALUE;
+
         /** Takes an encoded {@code WatchFrame}, whose bytes the gateway overwrites after the call. */
         void frame(ByteString frame);
+
+        /** The same for one that turns stale at this time, by {@link WritePort#nanos}. If it leaves later, it must say so. */
+        default void frame(ByteString frame, long deadlineNanos) {
+            frame(frame);
+        }
 
         /** The bytes of frames that have not left yet. While they are many, changes merge instead of queueing. */
         long backlogBytes();

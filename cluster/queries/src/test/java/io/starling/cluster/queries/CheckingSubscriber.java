@@ -55,6 +55,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
 
     int withoutRoom;
     Progress progress = Progress.getDefaultInstance();
+    long deadlineNanos;
     long backlogBytes;
     long takenBytes;
     String ending = "";
@@ -175,6 +176,12 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
                 && !progress.getStale()
                 && byNumber.values().stream()
                         .allMatch(watched -> (watched.answered && !watched.stale) || watched.dropped);
+    }
+
+    @Override
+    public void frame(ByteString frame, long deadline) {
+        deadlineNanos = deadline;
+        frame(frame);
     }
 
     @Override

@@ -48,6 +48,21 @@ class PongsTest {
     }
 
     @Test
+    void aFreshFrameTurnsStaleWhenItsOldestMissingWriteIsLate() {
+        var subscriber = new CheckingSubscriber(rig);
+        pingFor(subscriber, 10);
+        assertThat(subscriber.deadlineNanos).isBetween(now() + millis(300), now() + FRESH_NANOS);
+
+        long stalledNanos = now();
+        rig.cutsReachGateway = false;
+        while (!subscriber.progress.getStale()) {
+            assertThat(subscriber.deadlineNanos).isLessThanOrEqualTo(stalledNanos + FRESH_NANOS);
+            rig.world.runFor(millis(10));
+        }
+        assertThat(subscriber.deadlineNanos).isEqualTo(CheckingSubscriber.NO_DEADLINE);
+    }
+
+    @Test
     void progressSaysWhetherAnotherGatewayWouldBeStaleToo() {
         var subscriber = new CheckingSubscriber(rig);
         rig.overdue = true;

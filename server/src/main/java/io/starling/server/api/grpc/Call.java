@@ -10,6 +10,7 @@ import io.grpc.StatusRuntimeException;
 import io.starling.api.WriteHeaders;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Stamp;
 import io.starling.model.BadInput;
@@ -63,7 +64,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         }
     }
 
-    private record Waiting(ByteString message, long sinceNanos) {}
+    private record Waiting(ByteString message, long sinceNanos, long deadlineNanos) {}
 
     Call(Start start) {
         scope = start.scope();
@@ -96,8 +97,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Called without a lock after waiting messages have left. */
     void drained() {}
 
-    /** What to send in place of a message that has waited since then. */
-    ByteString afterWait(ByteString message, long sinceNanos) {
+    /** What to send in place of a message whose deadline has come. */
+    ByteString overdue(ByteString message) {
         return message;
     }
 
@@ -152,7 +153,12 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     }
 
     /** Takes a copy, so the bytes may change afterwards. */
-    final synchronized void send(ByteString message) {
+    final void send(ByteString message) {
+        send(message, QueryPort.Subscriber.NO_DEADLINE);
+    }
+
+    /** The same for one that must be {@linkplain #overdue changed} if it has not left by then. */
+    final synchronized void send(ByteString message, long deadlineNanos) {
         if (closed) {
             return;
         }
@@ -160,11 +166,11 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             sendHeaders(new Metadata());
         }
         if (waiting.isEmpty() && call.isReady()) {
-            transmit(message);
+            transmit(message, deadlineNanos);
             return;
         }
         onFull();
-        waiting.add(new Waiting(ByteString.copyFrom(message.asReadOnlyByteBuffer()), memory.nanos()));
+        waiting.add(new Waiting(ByteString.copyFrom(message.asReadOnlyByteBuffer()), memory.nanos(), deadlineNanos));
         oldestNanos = waiting.getFirst().sinceNanos;
         long bytes = message.size() + (long) OVERHEAD_BYTES;
         waitingBytes += bytes;
@@ -319,7 +325,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         }
     }
 
-    private synchronized void transmit(ByteString message) {
+    private synchronized void transmit(ByteString made, long deadlineNanos) {
+        ByteString message = memory.nanos() < deadlineNanos ? made : overdue(made);
         transmittedBytes += message.size();
         call.sendMessage(message);
         if (message.size() > TRANSPORT_BYTES) {
@@ -358,7 +365,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             long bytes = next.message.size() + (long) OVERHEAD_BYTES;
             waitingBytes -= bytes;
             memory.give(bytes);
-            transmit(afterWait(next.message, next.sinceNanos));
+            transmit(next.message, next.deadlineNanos);
         }
         oldestNanos = waiting.isEmpty() ? Budget.NOT_WAITING : waiting.getFirst().sinceNanos;
         if (!waiting.isEmpty()) {

@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.timeline.Causes;
 import io.starling.model.QueryRules;
@@ -69,7 +70,12 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
 
     @Override
     public void frame(ByteString frame) {
-        send(frame);
+        send(frame, memory.nanos() + Freshness.PROMISED_NANOS);
+    }
+
+    @Override
+    public void frame(ByteString frame, long deadlineNanos) {
+        send(frame, deadlineNanos);
     }
 
     @Override
@@ -97,10 +103,7 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     @Override
-    ByteString afterWait(ByteString message, long sinceNanos) {
-        if (!Standstill.isLate(sinceNanos, memory.nanos())) {
-            return message;
-        }
+    ByteString overdue(ByteString message) {
         try {
             WatchFrame.Builder frame =
                     WatchFrame.newBuilder().mergeFrom(message).setStale(true).setStaleBecause(Causes.LATE);

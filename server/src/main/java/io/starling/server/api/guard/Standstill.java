@@ -12,9 +12,9 @@ public final class Standstill {
 
     private Standstill() {}
 
-    /** Whether a frame that the gateway made at that time can no longer be called fresh. */
-    public static boolean isLate(long madeNanos, long nowNanos) {
-        return nowNanos - madeNanos >= Freshness.PROMISED_NANOS;
+    /** Whether a reader who has yet to get what was sent at that time is too far behind for any fresh result. */
+    public static boolean isLate(long sentNanos, long nowNanos) {
+        return nowNanos - sentNanos >= Freshness.PROMISED_NANOS;
     }
 
     /** What to tell the gateway of a stream that has waited for its reader since then, as a {@link Budget.Holder} says. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The protocol hears at once that the connection is over, and the caller that nothing more will come. A {@link LastReader}
  * gets what is unread, and what was on its way, until the caller has closed too. Only the connection's loop may call.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A socket that cannot be shut down has been reset, which its next read shows.
+@SuppressWarnings(
+        "FutureReturnValueIgnored") // A socket that cannot be shut down has been reset, which its next read shows.
 public final class Closing {
     /** What takes longer to come was late before it arrived. */
     private static final long LINGER_NANOS = Freshness.PROMISED_NANOS;

@@ -68,7 +68,8 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
      * @param onCalled runs on the accepting loop before it takes some connections
      */
     public ChannelFactory<ServerChannel> listeners(boolean handshakes, Runnable onCalled, Consumer<Connection> setUp) {
-        return () -> new Listener(loops.get(0), files, this::loopForNext, handshakes, onCalled, () -> onAccepted.run(), setUp);
+        return () -> new Listener(
+                loops.get(0), files, this::loopForNext, handshakes, onCalled, () -> onAccepted.run(), setUp);
     }
 
     private Loop loopForNext() {

@@ -85,7 +85,9 @@ public final class UnreadRequests implements Backlog {
     @Override
     public OptionalLong waitingSince(long polledNanos) {
         if (connection.isClosing()) {
-            return connection.hasUnreadBytes() ? OptionalLong.of(polledNanos) : end(); // Its last reader finds the writes.
+            return connection.hasUnreadBytes()
+                    ? OptionalLong.of(polledNanos)
+                    : end(); // Its last reader finds the writes.
         }
         long declaredBytes = skimming ? 0 : reader.declaredBytes();
         long knownBytes = connection.readBytes() + declaredBytes;

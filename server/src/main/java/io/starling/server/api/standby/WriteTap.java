@@ -90,7 +90,8 @@ final class WriteTap extends ChannelInboundHandlerAdapter implements Closing.Las
     /** A copy is kept only once its bytes have been counted on their way. This node's own protocol may end a call on what it reads. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf copy = message instanceof ByteBuf bytes ? bytes.retainedDuplicate().asReadOnly() : null;
+        ByteBuf copy =
+                message instanceof ByteBuf bytes ? bytes.retainedDuplicate().asReadOnly() : null;
         if (message instanceof HttpObject part) {
             finder.take(part);
         } else if (copy != null && passed == null) {

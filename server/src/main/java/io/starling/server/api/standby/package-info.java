@@ -1,6 +1,7 @@
 /**
  * Both ends of a connection that a node which stands by passes on to a gateway. It answers nothing itself, but
- * has a {@link WriteTap} keep the live writes, for which it must account if the gateway falls silent.
+ * has a {@link WriteTap} keep the live writes, for which it must account if the gateway falls silent. A node's own connections
+ * have a tap too, which keeps nothing until they close.
  *
  * <p>The passing node stamps the caller's bytes with the earliest time at which they may have reached its machine, on the
  * gateway's clock. It learns that clock over a {@link GatewayLink}, and for as long as one is open the gateway leaves an

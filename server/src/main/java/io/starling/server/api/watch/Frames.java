@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.v1.WatchFrame;
+import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.server.api.json.ByteBuilder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
@@ -11,23 +12,25 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 final class Frames {
     private static final int LEAST_KEPT_BYTES = 256;
 
-    /** When the last was added. */
-    long newestNanos;
-
     private final ByteBuilder bytes = new ByteBuilder();
     private final IntArrayList starts = new IntArrayList(2);
     private final Fields field = new Fields();
     private boolean endsInProgress;
     private int usualBytes;
+    private long deadlineNanos = Subscriber.NO_DEADLINE;
 
     /** A frame without receipts or results takes the place of another such at the end. */
-    void add(ByteString frame) {
+    void add(ByteString frame, long ownDeadlineNanos) {
         Bytes source = Bytes.of(frame);
         boolean onlyProgress = true;
-        for (field.open(source.array(), source.from(), source.to()); onlyProgress && field.next(); ) {
-            onlyProgress = field.number() != WatchFrame.RECEIPTS_FIELD_NUMBER
+        boolean hasProgress = false;
+        for (field.open(source.array(), source.from(), source.to()); field.next(); ) {
+            onlyProgress &= field.number() != WatchFrame.RECEIPTS_FIELD_NUMBER
                     && field.number() != WatchFrame.PACKED_FIELD_NUMBER;
+            hasProgress |= field.number() == WatchFrame.PROGRESS_FIELD_NUMBER;
         }
+        boolean renews = hasProgress && ownDeadlineNanos != Subscriber.NO_DEADLINE;
+        deadlineNanos = renews ? ownDeadlineNanos : Math.min(deadlineNanos, ownDeadlineNanos);
         if (onlyProgress && endsInProgress) {
             bytes.cut(starts.popInt());
         }
@@ -35,6 +38,11 @@ final class Frames {
         bytes.add(source.array(), source.from(), source.to());
         field.open(bytes.array(), 0, 0); // The gateway's array must not be kept alive.
         endsInProgress = onlyProgress;
+    }
+
+    /** When their lines turn stale. A fresh progress shows that the results before it still hold, so it renews those. */
+    long deadlineNanos() {
+        return deadlineNanos;
     }
 
     int size() {
@@ -66,5 +74,6 @@ final class Frames {
         field.open(bytes.clear(LEAST_KEPT_BYTES + 4L * usualBytes).array(), 0, 0);
         starts.clear();
         endsInProgress = false;
+        deadlineNanos = Subscriber.NO_DEADLINE;
     }
 }

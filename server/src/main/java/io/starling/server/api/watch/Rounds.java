@@ -77,13 +77,12 @@ final class Rounds {
         return lastWord != null;
     }
 
-    synchronized void add(ByteString frame) {
+    synchronized void add(ByteString frame, long deadlineNanos) {
         if (lastWord != null) {
             return;
         }
         int before = filling.bytes();
-        filling.add(frame);
-        filling.newestNanos = exchange.memory.nanos();
+        filling.add(frame, deadlineNanos);
         int bytes = filling.bytes() - before;
         if (!recount() && backlogBytes > Exchange.LIGHT_BYTES) {
             end(exchange.memory.refusal());

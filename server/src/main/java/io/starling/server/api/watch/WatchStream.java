@@ -6,6 +6,7 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
+import io.starling.cluster.env.Freshness;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
@@ -13,7 +14,6 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
-import io.starling.server.api.guard.Standstill;
 import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
@@ -165,7 +165,12 @@ public final class WatchStream implements QueryPort.Subscriber {
 
     @Override
     public void frame(ByteString frame) {
-        rounds.add(frame);
+        frame(frame, exchange.memory.nanos() + Freshness.PROMISED_NANOS);
+    }
+
+    @Override
+    public void frame(ByteString frame, long deadlineNanos) {
+        rounds.add(frame, deadlineNanos);
     }
 
     @Override
@@ -232,7 +237,7 @@ public final class WatchStream implements QueryPort.Subscriber {
     }
 
     private void noteWait(Frames frames) {
-        lines.setLate(rounds.pace.isOverdue() || Standstill.isLate(frames.newestNanos, exchange.memory.nanos()));
+        lines.setLate(rounds.pace.isOverdue() || exchange.memory.nanos() >= frames.deadlineNanos());
     }
 
     public String space() {

@@ -115,7 +115,7 @@ final class Outlet {
         receipts.beginField(WatchFrame.RECEIPTS_FIELD_NUMBER, receipt.getSerializedSize());
         receipts.append(receipt.toByteString());
         if (receipts.size() >= RECEIPT_BYTES_PER_FRAME && late == null) {
-            send(spares.take(), WatchFrame.newBuilder());
+            send(spares.take(), WatchFrame.newBuilder(), Subscriber.NO_DEADLINE);
         }
     }
 
@@ -194,7 +194,7 @@ final class Outlet {
     private void sendSome(LateResults owed, long nowNanos) {
         ByteString sealedReceipts = owed.takeReceipts();
         if (!sealedReceipts.isEmpty()) {
-            subscriber.frame(sealedReceipts);
+            subscriber.frame(sealedReceipts, Subscriber.NO_DEADLINE);
             unread.onSent();
         }
         var some = new HeldResults(spares);
@@ -242,7 +242,7 @@ final class Outlet {
                 staleness.finish(progress, Math.max(lateQueries, costlyQueries), nowNanos);
                 rest.setProgress(progress);
             }
-            send(frame, rest);
+            send(frame, rest, rest.getStale() ? Subscriber.NO_DEADLINE : staleness.deadlineNanos(own, nowNanos));
         }
     }
 
@@ -261,7 +261,8 @@ final class Outlet {
         });
         frames.forEach((cause, frame) -> send(
                 frame,
-                WatchFrame.newBuilder().setSnapshot(snapshot).setStale(true).setStaleBecause(cause)));
+                WatchFrame.newBuilder().setSnapshot(snapshot).setStale(true).setStaleBecause(cause),
+                Subscriber.NO_DEADLINE));
     }
 
     /** Gives a progress the cause of the queries that are stale by themselves, of which so many have been set aside. */
@@ -285,13 +286,13 @@ final class Outlet {
         }
     }
 
-    private void send(ProtoBuffer frame, WatchFrame.Builder rest) {
+    private void send(ProtoBuffer frame, WatchFrame.Builder rest, long deadlineNanos) {
         if (late == null) {
             frame.append(receipts.array(), 0, receipts.size());
             receipts.clear((int) Math.min(RECEIPT_BYTES_PER_FRAME, limitBytes - BASE_BACKLOG_BYTES));
         }
         frame.append(rest.build().toByteString());
-        subscriber.frame(frame.view());
+        subscriber.frame(frame.view(), deadlineNanos);
         unread.onSent();
         spares.give(frame);
     }

@@ -154,6 +154,11 @@ final class Staleness {
                 || timeline.isStale(space, snapshot, leave(nowNanos), nowNanos);
     }
 
+    /** When a frame that is fresh now may lack a late write that it has not named. A pong for it would be trusted just as long. */
+    long deadlineNanos(long snapshot, long nowNanos) {
+        return timeline.answersPingsThrough(space, snapshot, leave(nowNanos), nowNanos) + Freshness.PROMISED_NANOS;
+    }
+
     private boolean wasSpentWithin(long nanos, long nowNanos) {
         return spentNanos.isPresent() && nowNanos - spentNanos.getAsLong() < nanos;
     }
