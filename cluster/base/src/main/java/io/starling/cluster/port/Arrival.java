@@ -40,7 +40,8 @@ public record Arrival(long earliestNanos, Kind kind) {
             case OVERDUE -> Optional.of("The writes waited too long at this gateway. Send them again, or to another.");
             case DELAYED -> Optional.of("The writes waited too long at the node that passed them on. Send them again.");
             case OLDER_THAN_SPACE ->
-                Optional.of("The writes may be older than their space. Send them again, with a new stamp.");
+                Optional.of("The writes may be meant for a former space of this name. Send them again with a new stamp,"
+                        + " as the clients do, or without one once the space is a minute old.");
             case OBSTRUCTED ->
                 Optional.of("The writes waited behind unread replies or other traffic on their connection. Send them"
                         + " again, read the replies, and give live writes a connection of their own.");

@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 
 /** The way to the ledger for one space other than {@code default}. */
 final class SpaceWrites implements WritePort {
+    /** Far longer than the recipes let a balancer hold a live write. */
+    private static final long LONGEST_WAY_MS = 60_000;
+
     private final WriteRouter router;
     private final Account account;
     private final AdminPort node;
@@ -44,9 +47,19 @@ final class SpaceWrites implements WritePort {
 
     @Override
     public boolean mayPrecedeSpace(Stamp stamp) {
-        return stamp.equals(Stamp.UNTIMED)
-                ? account.mayHaveForerunner
-                : StampClock.isBefore(stamp, node.cluster(), account.made());
+        if (stamp.equals(Stamp.UNTIMED)) {
+            return account.mayHaveForerunner;
+        }
+        return StampClock.isBefore(stamp, node.cluster(), account.made())
+                || (account.isMadeAgain() && mayBeOlderWithout(stamp));
+    }
+
+    /** A stamp of another clock is as good as none. */
+    private boolean mayBeOlderWithout(Stamp stamp) {
+        long nowMs = router.stampTime();
+        return nowMs - StampClock.millisAt(node.cluster(), account.made()) < LONGEST_WAY_MS
+                && StampClock.snapshotAt(stamp.sentMs(), node.cluster(), account.made())
+                        .isEmpty();
     }
 
     @Override

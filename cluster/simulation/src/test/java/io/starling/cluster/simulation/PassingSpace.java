@@ -59,7 +59,9 @@ final class PassingSpace {
                     .setWithin(Inputs.everything().getWithin());
             ports.fences().change(List.of(FenceOp.newBuilder().setPut(fence).build()), results -> {});
         } else {
-            var request = WriteRequest.newBuilder().addWrites(inputs.mark(inputs.id(), false));
+            var request = WriteRequest.newBuilder()
+                    .setSent(ports.writes().stampTime())
+                    .addWrites(inputs.mark(inputs.id(), false));
             for (int count = 0; count < 8; count++) {
                 request.addWrites(
                         inputs.report(inputs.id(), 0, ++seq, 0).toBuilder().clearFixTime());

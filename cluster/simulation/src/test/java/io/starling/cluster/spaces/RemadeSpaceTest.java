@@ -15,6 +15,7 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Watermark;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
@@ -33,6 +34,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A space that is made again under its name is never taken for the former one. */
 class RemadeSpaceTest extends ThreeNodes {
@@ -101,7 +104,10 @@ class RemadeSpaceTest extends ThreeNodes {
         Watcher old = watch("c", 0);
         keepTheListFromC();
         remake();
-        write(in("a", FLEET), "new");
+        write(
+                in("a", FLEET),
+                "new",
+                WriteRequest.newBuilder().setSent(in("a", FLEET).writes().stampTime()));
         world.runFor(millis(300));
 
         Watcher next = watch("a", old.last().getProgress().getSnapshot());
@@ -209,19 +215,43 @@ class RemadeSpaceTest extends ThreeNodes {
                 .isEqualTo(Outcome.APPLIED);
     }
 
-    @Test
-    void aFenceWithoutAStampGoesToTheSpaceThatHasTheNameWhenItArrives() {
-        Runnable attempt = () ->
-                nodes.<List<FenceResult>>ask(reply -> in("b", FLEET).fences().change(List.of(toll()), reply::done));
-        attempt.run();
+    @ParameterizedTest
+    @ValueSource(longs = {0, 12_345})
+    void whatHasNoStampOfThisClusterIsRefusedForAMinute(long sentMs) {
+        Supplier<List<Outcome>> attempts = () -> {
+            Ports ports = in("b", FLEET);
+            var request = WriteRequest.newBuilder();
+            request.addWritesBuilder().setId("late").setSeq(++seq).setLon(14).setLat(52);
+            var stamp = new Stamp(sentMs, 0);
+            WriteReply written = nodes.<ByteString>ask(reply -> ports.writes()
+                            .write(
+                                    Writes.of(request.build()).stamped(stamp),
+                                    Arrival.live(ports.writes().nanos()),
+                                    reply::done))
+                    .map(encoded -> Encodings.parse(WriteReply.parser(), encoded))
+                    .orElseThrow();
+            List<FenceResult> fenced = nodes.<List<FenceResult>>ask(
+                            reply -> ports.changeFences(List.of(toll()), 0, stamp, reply::done))
+                    .orElseThrow();
+            return List.of(written.getOutcomes(0), fenced.get(0).getOutcome());
+        };
+        assertThat(attempts.get()).containsOnly(Outcome.APPLIED);
+
         remake();
 
-        attempt.run();
+        assertThat(attempts.get()).containsOnly(Outcome.REFUSED);
+        world.runFor(millis(58_000));
+        assertThat(attempts.get()).containsOnly(Outcome.REFUSED);
+        world.runFor(millis(2_000));
+        assertThat(attempts.get()).containsOnly(Outcome.APPLIED);
+    }
 
-        FencePort.Page page = nodes.<FencePort.Page>ask(
-                        reply -> in("a", FLEET).fences().list("", "", reply))
-                .orElseThrow();
-        assertThat(page.fences().getFencesList()).hasSize(1);
+    @Test
+    void aSpaceOfAnotherNameNeedsNoStamp() {
+        delete(FLEET, 0);
+        put(named("other"));
+
+        assertThat(write(in("b", "other"), "new")).isEqualTo(Outcome.APPLIED);
     }
 
     @Test
@@ -269,7 +299,10 @@ class RemadeSpaceTest extends ThreeNodes {
     }
 
     private Outcome write(Ports ports, String id) {
-        var request = WriteRequest.newBuilder();
+        return write(ports, id, WriteRequest.newBuilder());
+    }
+
+    private Outcome write(Ports ports, String id, WriteRequest.Builder request) {
         request.addWritesBuilder().setId(id).setSeq(++seq).setLon(13).setLat(52);
         return nodes.<WriteReply>ask(reply -> ports.writes().write(request.build(), reply::done))
                 .orElseThrow()

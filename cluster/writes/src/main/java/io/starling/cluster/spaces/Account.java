@@ -60,6 +60,11 @@ public final class Account {
         return space.getMade();
     }
 
+    /** Whether a space of its name was deleted before it was made, as far as the catalog can rule that out. */
+    public boolean isMadeAgain() {
+        return space.getMadeAgain();
+    }
+
     public String name() {
         return space.getName();
     }
