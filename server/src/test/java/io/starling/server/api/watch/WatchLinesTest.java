@@ -10,6 +10,7 @@ import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
+import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.guard.Budget;
 import java.io.ByteArrayOutputStream;
@@ -42,10 +43,12 @@ class WatchLinesTest {
         for (int number = 0; number < QUERIES; number++) {
             lines.expect(new WatchLines.Watched(
                     new HeldResult.Wishes("" + number, null, number < 2, true, true, false, number % 2 == 0)));
-            frames.add(PackedResults.pack(WatchFrame.newBuilder()
-                            .addResults(Result.newBuilder().setNumber(number))
-                            .addReceipts(Receipt.newBuilder().setNumber(number)))
-                    .toByteString());
+            frames.add(
+                    PackedResults.pack(WatchFrame.newBuilder()
+                                    .addResults(Result.newBuilder().setNumber(number))
+                                    .addReceipts(Receipt.newBuilder().setNumber(number)))
+                            .toByteString(),
+                    Subscriber.NO_DEADLINE);
             truth.add(new HashMap<>());
             seen.add(new HashMap<>());
         }
@@ -55,10 +58,13 @@ class WatchLinesTest {
                 int number = random.nextInt(QUERIES);
                 inPieces[number] = random.nextInt(5) == 0;
                 var result = Result.newBuilder().setNumber(number).setMore(inPieces[number]);
-                frames.add(PackedResults.pack(WatchFrame.newBuilder()
-                                .addResults(result.setChange(change(truth.get(number), random, seed == 1 ? 200 : 6)))
-                                .setProgress(Progress.getDefaultInstance()))
-                        .toByteString());
+                frames.add(
+                        PackedResults.pack(WatchFrame.newBuilder()
+                                        .addResults(result.setChange(
+                                                change(truth.get(number), random, seed == 1 ? 200 : 6)))
+                                        .setProgress(Progress.getDefaultInstance()))
+                                .toByteString(),
+                        Subscriber.NO_DEADLINE);
             }
             var text = new ByteArrayOutputStream();
             var output = new LineOutput((piece, length) -> text.write(piece, 0, length));
