@@ -3,7 +3,6 @@ package io.starling.cli.remote;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.MapInfo;
 import io.starling.cli.maps.MapSource;
-import io.starling.client.StarlingClient;
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
 import io.starling.roads.Profile;
@@ -101,19 +100,6 @@ public final class MapsCommand {
         }
         System.out.println("Deleted " + name + ".");
         return 0;
-    }
-
-    /** Says which of a backup's maps the client's space lacks. */
-    static void printMissing(StarlingClient client, List<MapInfo> saved, String space) {
-        List<MapInfo> present =
-                saved.isEmpty() ? saved : ServerOptions.await(client.maps().list());
-        for (MapInfo map : saved) {
-            if (present.stream().noneMatch(each -> each.getName().equals(map.getName()) && !each.getLost())) {
-                System.out.printf(
-                        "A backup holds no maps. Put this one again, which had the hash %s: starling maps put %s FILE --profile %s%s%n",
-                        map.getHash(), map.getName(), map.getProfile(), space.isEmpty() ? "" : " --space " + space);
-            }
-        }
     }
 
     private static void print(List<MapInfo> maps) {

@@ -155,7 +155,11 @@ public final class RestoreCommand implements Callable<Integer> {
         try (var client = target.connect(false)) {
             Restore.Report report = Restore.run(client, saved, summary, held, overruled(), Output.progress());
             System.out.println(heading + report.outcomes());
-            MapsCommand.printMissing(client, saved.maps, target.space);
+            if (!saved.maps.isEmpty()) {
+                UnrestoredMaps.inWords(
+                                saved.maps, ServerOptions.await(client.maps().list()), target.space)
+                        .forEach(System.out::println);
+            }
             return printLeftOut(report.leftOut());
         }
     }

@@ -12,6 +12,11 @@ import java.util.function.Consumer;
 /** The road maps of a made-up gateway. */
 final class NoMaps implements MapPort {
     @Override
+    public MapPort forRequest(String id) {
+        return this;
+    }
+
+    @Override
     public Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid) {
         throw new UnsupportedOperationException();
     }

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * {@linkplain Reply#outdated outdated} if the name has changed after that version.
  */
 public interface MapPort {
+    /** The same port for one request, of whose copies only the first changes anything. Its id may be empty. */
+    MapPort forRequest(String id);
+
     /** Begins a put. The reply comes once the nodes have the map and all gateways go by it, or sooner if that fails. */
     Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid);
 

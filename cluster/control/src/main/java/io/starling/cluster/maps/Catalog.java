@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /** Which maps there are, and which wishes may change that. */
 final class Catalog {
     private static final int MOST_DELETED = 256;
+    /** So all maps can be deleted and put at once. */
+    private static final int MOST_REQUESTS = 2 * Limits.CLUSTER_MAPS;
 
     private final MapCatalog stored;
     private final Map<Name, MapEntry> byName = new HashMap<>();
@@ -43,9 +45,20 @@ final class Catalog {
         return byName.getOrDefault(new Name(space, name), absent);
     }
 
-    /** Whether its name is as its caller saw it. Granting it ends that, so no wish is granted twice. */
+    /**
+     * Whether its name is as its caller saw it. Granting it ends that, so no wish is granted twice. One with a request is also granted if
+     * it has come true otherwise, so that its later copies are known.
+     */
     boolean isOpenTo(MapEntry wish) {
-        return entry(wish.getSpace(), wish.getName()).getVersion() <= wish.getVersion();
+        MapEntry now = entry(wish.getSpace(), wish.getName());
+        return !hasGranted(wish)
+                && (now.getVersion() <= wish.getVersion()
+                        || (wish.getRequest() != 0 && now.getFile().equals(wish.getFile())));
+    }
+
+    /** Whether it has granted a copy of the same call. */
+    boolean hasGranted(MapEntry wish) {
+        return wish.getRequest() != 0 && stored.getRequestsList().contains(wish.getRequest());
     }
 
     /** The limit that a wish would break. */
@@ -64,8 +77,14 @@ final class Catalog {
         long version = Math.max(snapshot, Math.max(version(), 1) + 1);
         List<MapEntry> entries = new ArrayList<>(stored.getEntriesList());
         entries.remove(entry(wish.getSpace(), wish.getName()));
-        entries.add(wish.toBuilder().setVersion(version).build());
+        entries.add(wish.toBuilder().clearRequest().setVersion(version).build());
         MapCatalog.Builder next = stored.toBuilder().setVersion(version);
+        if (wish.getRequest() != 0) {
+            List<Long> earlier = stored.getRequestsList();
+            next.clearRequests()
+                    .addAllRequests(earlier.subList(Math.max(0, earlier.size() + 1 - MOST_REQUESTS), earlier.size()))
+                    .addRequests(wish.getRequest());
+        }
         List<MapEntry> deleted =
                 entries.stream().filter(entry -> !entry.hasFile()).toList();
         if (deleted.size() > MOST_DELETED) {

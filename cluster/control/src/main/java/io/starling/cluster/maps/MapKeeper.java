@@ -72,7 +72,7 @@ public final class MapKeeper {
 
     /** Any thread may call it. */
     public MapPort of(int space) {
-        return new SpaceMaps(this, space);
+        return new SpaceMaps(this, space, "");
     }
 
     /** Has the maps of deleted spaces deleted too. Any thread may call it. */

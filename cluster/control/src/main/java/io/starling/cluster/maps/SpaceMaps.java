@@ -3,6 +3,7 @@ package io.starling.cluster.maps;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.MapNames;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Reply;
@@ -10,6 +11,7 @@ import io.starling.cluster.wire.MapEntry;
 import io.starling.cluster.wire.MapFile;
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
+import io.starling.model.RequestIds;
 import io.starling.roads.RoadMap;
 import java.util.Collections;
 import java.util.Comparator;
@@ -27,10 +29,17 @@ final class SpaceMaps implements MapPort {
 
     private final MapKeeper keeper;
     private final int space;
+    private final String requestId;
 
-    SpaceMaps(MapKeeper keeper, int space) {
+    SpaceMaps(MapKeeper keeper, int space, String requestId) {
         this.keeper = keeper;
         this.space = space;
+        this.requestId = requestId;
+    }
+
+    @Override
+    public MapPort forRequest(String id) {
+        return new SpaceMaps(keeper, space, id);
     }
 
     @Override
@@ -63,7 +72,7 @@ final class SpaceMaps implements MapPort {
     /** An absent map is deleted too, since a put of it may be on its way. */
     @Override
     public void delete(String name, long seen, Reply<Boolean> reply) {
-        MapEntry wish = wishFor(name, seen).build();
+        MapEntry wish = identified(wishFor(name, seen));
         keeper.env.execute(() -> {
             boolean existed = keeper.catalog().entry(space, name).hasFile();
             keeper.obstacle()
@@ -97,6 +106,15 @@ final class SpaceMaps implements MapPort {
                 .setSpace(space)
                 .setName(name)
                 .setVersion(seen <= 0 ? known : Math.min(seen, known));
+    }
+
+    /** Another call that reuses the id is not taken for a copy. */
+    private MapEntry identified(MapEntry.Builder wish) {
+        if (requestId.isEmpty() || keeper.env.level().current() < Level.EIGHT) {
+            return wish.build();
+        }
+        String call = space + "/" + wish.getName() + "/" + wish.getFile().getHash() + "/" + requestId;
+        return wish.setRequest(RequestIds.hash(call)).build();
     }
 
     private MapInfo describe(MapEntry entry) {
@@ -170,7 +188,7 @@ final class SpaceMaps implements MapPort {
                     .setHash(map.hash())
                     .setBytes(map.file().limit())
                     .setProfile(map.profile().word());
-            keeper.wish(wish.build(), reply, onInvalid, () -> reply.done(describe(wish.build())));
+            keeper.wish(identified(wish), reply, onInvalid, () -> reply.done(describe(wish.build())));
         }
 
         private void onFailure(RuntimeException failure) {

@@ -67,7 +67,7 @@ final class Wishes {
             return limit.isPresent() || refusal.isPresent();
         }
         MapEntry now = catalog.entry(wish.entry.getSpace(), wish.entry.getName());
-        if (!now.getFile().equals(wish.entry.getFile())) {
+        if (!now.getFile().equals(wish.entry.getFile()) && !catalog.hasGranted(wish.entry)) {
             wish.reply.outdated("Another call has put or deleted the map " + wish.entry.getName()
                     + " meanwhile. Look at it, and call again.");
             return true;

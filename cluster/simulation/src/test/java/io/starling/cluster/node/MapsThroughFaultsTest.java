@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The maps have one history, and enough copies, whatever happens to nodes. */
 class MapsThroughFaultsTest {
@@ -80,6 +81,25 @@ class MapsThroughFaultsTest {
         world.network().heal();
         assertThat(world.runUntil(() -> at(away).maps().find(Taxis.MAP).isPresent(), millis(3_000)))
                 .isFalse();
+    }
+
+    @Test
+    void aLateCopyOfACallUndoesNoLaterOne() {
+        start(3);
+        for (String node : cluster.names) {
+            List<String> put = taxis.beginPut(at(node).maps().forRequest("put"), Taxis.MAP, 0, taxis.know(FIRST));
+            world.runFor(millis(2_000));
+            assertThat(put).containsExactly("done");
+            assertThat(maps(at(node)))
+                    .extracting(MapInfo::getHash)
+                    .containsExactly(hash(node.equals("a") ? FIRST : SECOND));
+
+            assertThat(cluster.nodes.<Boolean>ask(
+                            reply -> at(node).maps().forRequest("delete").delete(Taxis.MAP, 0, reply)))
+                    .isPresent();
+            assertThat(maps(at(node))).hasSize(node.equals("a") ? 0 : 1);
+            assertThat(taxis.put(at(node), SECOND)).isEqualTo("done");
+        }
     }
 
     @Test
@@ -171,6 +191,24 @@ class MapsThroughFaultsTest {
         assertThat(maps(at("d"))).extracting(MapInfo::getHash).containsExactly(hash(FIRST));
     }
 
+    @Test
+    @ExpectedToFail(value = "K69: it is refused until the map has come", withExceptions = AssertionError.class)
+    void aQueryWaitsForAMapThatIsOnItsWay() {
+        joinWithSlowMap();
+        taxis.ask(at("d"));
+        world.runFor(millis(6_000));
+        assertThat(taxis.refusals).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K126: it is told that the node has no room", withExceptions = AssertionError.class)
+    void soDoesANewWatch() {
+        joinWithSlowMap();
+        var riders = new Riders(taxis, at("d"), 1, true);
+        world.runFor(millis(6_000));
+        assertThat(riders.errors).isEmpty();
+    }
+
     /** The operator takes the next step as soon as the cluster says that it may. Maps are far slower to fetch than the ledger. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
@@ -228,9 +266,21 @@ class MapsThroughFaultsTest {
         }
     }
 
-    private void replaceDisk(String node) {
-        long until = world.nanos() + millis(12_000);
+    private void joinWithSlowMap() {
+        start(3);
+        taxis.put(at("a"), FIRST);
+        holdMapsBack(4_000);
+        cluster.start("d");
+        world.runFor(millis(3_000));
+    }
+
+    private void holdMapsBack(int millis) {
+        long until = world.nanos() + millis(millis);
         world.network().tap((from, to, message) -> message.hasMapPull() && world.nanos() < until ? null : message);
+    }
+
+    private void replaceDisk(String node) {
+        holdMapsBack(12_000);
         world.node(node).wipe();
         cluster.start(node);
         cluster.awaitWhole(node, 3);

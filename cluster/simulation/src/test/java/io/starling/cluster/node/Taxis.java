@@ -65,9 +65,13 @@ final class Taxis {
 
     /** Begins a put. The list gets "done", or the words of its failure. */
     List<String> beginPut(Ports gateway, String name, long seen, ByteBuffer file) {
+        return beginPut(gateway.maps(), name, seen, file);
+    }
+
+    List<String> beginPut(MapPort maps, String name, long seen, ByteBuffer file) {
         List<String> outcome = new ArrayList<>();
-        MapPort.Upload upload = gateway.maps()
-                .put(name, seen, Reply.<MapInfo>of(map -> outcome.add("done"), outcome::add), outcome::add);
+        MapPort.Upload upload =
+                maps.put(name, seen, Reply.<MapInfo>of(map -> outcome.add("done"), outcome::add), outcome::add);
         upload.add(ByteString.copyFrom(file), upload::end);
         closeWhenOver(upload, outcome);
         return outcome;

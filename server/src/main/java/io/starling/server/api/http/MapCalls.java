@@ -8,10 +8,12 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.starling.cluster.port.MapPort;
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
+import io.starling.model.QueryRules;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.UrlParameters;
 import java.io.IOException;
@@ -42,15 +44,23 @@ final class MapCalls {
     private static void delete(Exchange exchange, String name) {
         MapRules.checkName(name);
         long seen = UrlParameters.whole(exchange.request, UrlParameters.SEEN);
+        MapPort maps = portFor(exchange, seen);
         LateCopies.unlessSeen(
                 seen,
                 exchange,
-                () -> exchange.ports().maps().delete(name, seen, exchange.reply(existed -> {
+                () -> maps.delete(name, seen, exchange.reply(existed -> {
                     if (!existed) {
                         throw new Refusal(HttpResponseStatus.NOT_FOUND, MapRules.unknown(name));
                     }
                     exchange.response.end("{\"deleted\":true}\n".getBytes(StandardCharsets.UTF_8));
                 })));
+    }
+
+    /** A call that says what its sender has seen needs no id. */
+    private static MapPort portFor(Exchange exchange, long seen) {
+        String id = Repeats.idOf(exchange.request);
+        QueryRules.checkCall(seen, id);
+        return exchange.ports().maps().forRequest(seen == 0 ? id : "");
     }
 
     private static void answer(Exchange exchange, Message message) throws IOException {
@@ -71,8 +81,7 @@ final class MapCalls {
             MapRules.checkName(name);
             MapRules.checkSize(HttpUtil.getContentLength(exchange.request, 1L));
             seen = UrlParameters.whole(exchange.request, UrlParameters.SEEN);
-            upload = exchange.ports()
-                    .maps()
+            upload = portFor(exchange, seen)
                     .put(
                             name,
                             seen,
