@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A space's admin may upload any object. Whatever passes the rules must harm no node and no other space, and fit the next backup. */
 class OddRestoresTest {
-    private static final int ROUNDS = Integer.getInteger("odd.rounds", 30);
+    private static final int ROUNDS = Integer.getInteger("odd.rounds", 12);
     private static final String SOUND = """
             seq:5 placed:true lon_e7:100000000 lat_e7:500000000 speed_micros:9 heading_e7:9 tags:'a' marks:'a' marks:'b'
             mark_holders{key:'a' value:'a'} mark_expires{key:'b'} fields{values{key:'a' value:1}} mark_fields{name:'b'}

@@ -19,6 +19,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.Nearest;
@@ -118,6 +119,10 @@ class AccessTest {
             var forget = update.clone().addWrites(Write.newBuilder().setOp(Write.Op.FORGET));
             needs(channel, StarlingGrpc.getWriteMethod(), forget.build(), ADMIN, WRITER);
             assertThat(cluster.writes).hasValue(5);
+            var fences = FenceOps.newBuilder();
+            fences.addOpsBuilder().getRestoreBuilder().setRevive(true);
+            assertThat(call(channel, StarlingGrpc.getChangeFencesMethod(), fences.build(), WRITER))
+                    .isEqualTo(Status.Code.PERMISSION_DENIED);
             needs(channel, StarlingGrpc.getQueryMethod(), query.build(), READER, WRITER);
             needs(
                     channel,

@@ -7,6 +7,7 @@ import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceMembers;
+import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResults;
 import io.starling.api.v1.FencesAtRequest;
@@ -19,11 +20,14 @@ import io.starling.cluster.port.WritePort;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
 import io.starling.model.QueryRules;
+import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Role;
 import io.starling.server.api.json.ByteBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +62,11 @@ final class FenceCall<T> extends SingleCall<T> {
             throw BadInput.of("the request is over the limit of %d operations; split it", FenceRules.OPS);
         }
         QueryRules.checkCall(request.getSeen(), "");
+        Set<Role> roles = scope.caller.roles();
+        if (!roles.contains(Role.ADMIN) && request.getOpsList().stream().anyMatch(FenceOp::hasRestore)) {
+            fail(Status.PERMISSION_DENIED, "restore: " + Authority.denial(roles, Role.ADMIN));
+            return;
+        }
         Stamp stamp = stamp();
         Optional<String> stopped = answerBeforeHangUp(this::drained).stopped();
         if (stopped.isPresent()) {

@@ -391,11 +391,11 @@ public final class TableFences {
             boolean decides = testimony.follows() && hasItsReport;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
-                boolean changed = restored
-                        || (decides && !continues && judge.object.isInside(visit.getKey(), judge.snapshot))
-                        || (testimony.beginsVisits() && hasItsReport && !continues);
+                boolean holds = judge.object.isInside(visit.getKey(), judge.snapshot);
+                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && !testimony.own()));
+                boolean changed = restored || (!continues && (begins || (decides && holds)));
                 boolean begun = (ended || (changed && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
-                boolean adds = continues ? judge.object.isInside(visit.getKey(), judge.snapshot) : restored && !wasHere;
+                boolean adds = continues ? holds : restored && !wasHere;
                 if (adds || begun || testimony.dates()) {
                     judge.restore(visit.getKey(), visit.getValue(), adds, exported);
                 }

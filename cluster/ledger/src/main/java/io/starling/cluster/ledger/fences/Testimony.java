@@ -7,7 +7,7 @@ package io.starling.cluster.ledger.fences;
  * @param dates the table may have missed the start of a visit that it found under way
  * @param follows the backup has seen what became of the visits that the table had when it was taken
  * @param own the backup is of this very space
- * @param beginsVisits an object with the backup's report gets each visit of the backup that it lacks, even one that waits
+ * @param beginsVisits the object gets each visit of the backup that it lacks, if it is inside, or has the backup's report
  */
 public record Testimony(boolean wasHere, boolean dates, boolean follows, boolean own, boolean beginsVisits) {
     /** Below level 6. */

@@ -2,7 +2,6 @@ package io.starling.cluster.ledger.table;
 
 import com.google.common.collect.Sets;
 import io.starling.api.rows.FieldSet;
-import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
 import java.util.Collections;
 import java.util.HashMap;
@@ -50,15 +49,42 @@ final class Differences {
     /** Takes whether the join has the backup's report. */
     boolean areProved(boolean hasItsReport) {
         var labels = new LabelDraft(join.labels);
+        if (from.disputed
+                && !(labels.holders().equals(savedMarks())
+                        && join.markFields().byName().equals(savedFields()))) {
+            return false; // The join that named it has changed what a proof would rest on.
+        }
         return found == IdIndex.ABSENT
                 || (areMarksProved(labels) && areFieldsProved(labels) && areReportsProved(labels, hasItsReport));
     }
 
-    private boolean areMarksProved(LabelDraft labels) {
+    /** For a backup of a time that {@code recover} has lost. Whatever it has not replaced is later, but may not have known its claims. */
+    boolean areClaimsProved() {
+        var labels = new LabelDraft(join.labels);
+        return savedMarks().entrySet().stream()
+                .filter(mark -> !mark.getValue().isEmpty())
+                .allMatch(claim -> claim.getValue().equals(labels.holders().get(claim.getKey()))
+                        || labels.provenance.hasSettled(claim.getKey(), claim.getValue())
+                        || join.removal().isAfter(Version.ofMark(stored, claim.getKey())));
+    }
+
+    /** Those that have not expired, with their holders. */
+    private Map<String, String> savedMarks() {
         Map<String, String> saved = new HashMap<>();
         stored.getMarksList().stream()
                 .filter(name -> stored.getMarkExpiresOrDefault(name, Long.MAX_VALUE) > table.snapshot)
                 .forEach(name -> saved.put(name, stored.getMarkHoldersOrDefault(name, "")));
+        return saved;
+    }
+
+    private Map<String, Double> savedFields() {
+        Map<String, Double> saved = new HashMap<>();
+        stored.getMarkFieldsList().forEach(field -> saved.put(field.getName(), field.getValue()));
+        return saved;
+    }
+
+    private boolean areMarksProved(LabelDraft labels) {
+        Map<String, String> saved = savedMarks();
         return differing(labels.holders(), saved).stream().allMatch(name -> {
             boolean own = labels.provenance.isOwn(name);
             String holder = saved.get(name);
@@ -78,13 +104,9 @@ final class Differences {
     }
 
     private boolean areFieldsProved(LabelDraft labels) {
-        Map<String, Double> saved = new HashMap<>();
         Map<String, Version> versions = new HashMap<>();
-        for (MarkField field : stored.getMarkFieldsList()) {
-            saved.put(field.getName(), field.getValue());
-            versions.put(field.getName(), Version.of(field.getVersion()));
-        }
-        return differing(join.markFields().byName(), saved).stream().allMatch(name -> {
+        stored.getMarkFieldsList().forEach(field -> versions.put(field.getName(), Version.of(field.getVersion())));
+        return differing(join.markFields().byName(), savedFields()).stream().allMatch(name -> {
             boolean own = labels.provenance.isOwnField(name);
             Version version = versions.get(name);
             if (labels.provenance.unsureFields.contains(name)) {

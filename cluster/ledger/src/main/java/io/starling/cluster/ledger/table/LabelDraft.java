@@ -268,6 +268,20 @@ final class LabelDraft {
         return unnoted;
     }
 
+    /**
+     * Comes before {@link #takeOver}. The first write of a name since a recovery may have missed another's claim, so it notes its holder.
+     * Takes the time of that recovery.
+     */
+    void settleAfter(long recovered, Mark mark, List<String> granted) {
+        for (String name : Iterables.concat(granted, mark.getDropList())) {
+            if (!mark.getHolder().isEmpty()
+                    && changed.drops.isBefore(name, recovered)
+                    && (marks.containsKey(name) || !granted.contains(name))) {
+                provenance.settle(name, mark.getHolder());
+            }
+        }
+    }
+
     boolean hasSettled(String name, String holder, Losses.Rank backup) {
         return provenance.hasSettled(name, holder) && !changed.drops.isBefore(name, backup.outdates());
     }

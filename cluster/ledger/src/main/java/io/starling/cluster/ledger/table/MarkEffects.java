@@ -126,9 +126,11 @@ final class MarkEffects {
         if (sparing) {
             labels.forgetDrops();
         }
-        Set<String> unnoted = row.follows(RowRule.BACKUPS_JOIN)
-                ? labels.takeOver(mark, mark.getRenew() ? renewed(mark, labels) : mark.getAddList())
-                : Set.of();
+        List<String> taken = mark.getRenew() ? renewed(mark, labels) : mark.getAddList();
+        if (row.follows(RowRule.PROVED_RESTORES) && !sparing) {
+            labels.settleAfter(table.losses.changeTime(), mark, taken);
+        }
+        Set<String> unnoted = row.follows(RowRule.BACKUPS_JOIN) ? labels.takeOver(mark, taken) : Set.of();
         labels.spellOutVersions(table.versions.of(Versions.Part.MARKS, found));
         if (drops) {
             labels.noteFieldDrops(mark.getDropFieldsList());

@@ -84,7 +84,7 @@ final class Restoration {
                 datesVisits || hasLaterVisits,
                 anew || hasLaterVisits || (standing == Standing.OWN && rank.outdates() > 0),
                 standing == Standing.OWN && !hasLaterVisits,
-                kinship != null && (hasLaterVisits || (datesVisits && standing.isNews())));
+                kinship != null && (hasLaterVisits || (datesVisits && standing != Standing.KNOWN)));
 
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank, kinship));
@@ -104,7 +104,8 @@ final class Restoration {
                             && RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.NONE)));
             boolean disputed = kinship == null
                     ? marks.disputed || (takes && outlasts)
-                    : dispute(new Differences(table, found, join, stored, kinship), standing, marks.expiriesAgree);
+                    : dispute(
+                            new Differences(table, found, join, stored, kinship), standing, rank, marks.expiriesAgree);
             verdict = !whole ? Verdict.MARKS_LEFT_OUT : disputed ? Verdict.DISPUTED : Verdict.JOINED;
         }
         revives = !standing.isNews() && (join.shows() || (moves && (stored.getPlaced() || table.isPresent(found))));
@@ -161,8 +162,10 @@ final class Restoration {
     }
 
     /** Returns whether the joined object is to be named, and notes that in it. */
-    private boolean dispute(Differences differences, Standing standing, boolean expiriesAgree) {
-        if (!differences.count(standing)) {
+    private boolean dispute(Differences differences, Standing standing, Losses.Rank rank, boolean expiriesAgree) {
+        if (standing == Standing.OWN && rank.outdates() > 0) {
+            return !differences.areClaimsProved();
+        } else if (!differences.count(standing)) {
             return false;
         }
         boolean disputed = !expiriesAgree || !differences.areProved(found == IdIndex.ABSENT || moves || isStored());

@@ -8,6 +8,8 @@ import io.starling.cluster.ledger.table.BackedUpTable.Backup;
 import io.starling.model.Restores;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores across a break in a cluster's history. */
 class BackupsAfterRecoveryTest {
@@ -56,6 +58,23 @@ class BackupsAfterRecoveryTest {
         assertThat(last.restore(survivor.backup())).isEmpty();
 
         assertThat(last.object("car").getMarksList()).containsExactly("banned");
+    }
+
+    @ParameterizedTest(name = "another has claimed it in the lost time: {0}")
+    @ValueSource(booleans = {false, true})
+    void aReleaseAfterARecoveryEndsNoOthersClaimUnnamed(boolean claimedAgain) {
+        String claim = "id:'car' op:MARK mark{add:'claimed' holder:'%1$s' key:'%1$s'}";
+        String release = "id:'car' op:MARK mark{drop:'claimed' holder:'one' key:'end'}";
+        List.of(first, second).forEach(table -> table.write(REPORT + 1, claim.formatted("one")));
+        if (claimedAgain) {
+            first.write(release, claim.formatted("two"));
+        }
+        Backup lost = first.backup();
+        second.recoverFrom(first);
+        second.write(release);
+
+        assertThat(second.restore(lost)).hasSize(claimedAgain ? 1 : 0);
+        assertThat(second.object("car").getMarksList()).isEmpty();
     }
 
     @Test
@@ -112,7 +131,7 @@ class BackupsAfterRecoveryTest {
     void aLateFirstWriteAfterTheUpgradeCastsNoDoubtOnEarlierBackups() {
         second.steps.rows.format = 5;
         second.write(REPORT + 1);
-        second.steps.rows.format = Level.SEVEN;
+        second.steps.rows.format = Level.EIGHT;
         second.write();
         Backup afterTheUpgrade = first.backup();
 

@@ -94,6 +94,10 @@ class MovingFleetTest {
             target.steps.events.clear();
 
             assertThat(target.restoreFences(backups.get(index))).isEmpty();
+            if (random.nextInt(3) == 0) {
+                log.add("whose replies are lost");
+                target.restore(backups.get(index));
+            }
             Set<String> named = target.restore(backups.get(index));
             target.write();
 

@@ -118,6 +118,36 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void aBackupDatesTheVisitThatItsTagsBeginUnderANewerReport() {
+        FenceOp.Builder ofTaxis = fences(1).get(0).toBuilder();
+        ofTaxis.getPutBuilder().getFilterBuilder().addAll("taxi");
+        first.take(List.of(ofTaxis.build()), List.of(TestTable.parse(REPORT + "1 tags{values:'taxi'}")));
+        BackedUpTable.Backup backup = first.backup();
+        second.write(REPORT + 2);
+
+        second.restoreFences(backup);
+        second.restore(backup);
+
+        assertThat(second.object("car").getVisitsList())
+                .hasSize(1)
+                .isEqualTo(first.object("car").getVisitsList());
+    }
+
+    @Test
+    void aRepeatStillNamesMarksThatOutlastedTheBackupsRemoval() {
+        List.of(first, second).forEach(table -> table.write(REPORT + 1));
+        second.write("id:'car' op:MARK mark{add:'vetted' key:'1'}");
+        first.write(REMOVAL + 2, REPORT + 3);
+        BackedUpTable.Backup backup = first.backup();
+
+        assertThat(second.restore(backup)).containsExactly("car");
+        assertThat(second.restore(backup)).containsExactly("car");
+
+        second.write("id:'car' op:MARK mark{drop:'vetted' key:'2'}");
+        assertThat(second.restore(backup)).isEmpty();
+    }
+
+    @Test
     void aRepeatAfterAMoveBackLeavesTheFleetsWritesAlone() {
         first.write(REPORT + 1);
         second.restore(first.backup());
