@@ -130,6 +130,17 @@ class TokenFileTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "K138: a new process cannot tell that its mounted folder was renamed",
+            withExceptions = AssertionError.class)
+    void norWithAFolderThatWasSetAsideSinceItsLastStart() throws IOException {
+        tokens = new TokenFile(file, mount("", "/srv/tls"), () -> nanos);
+        Path mounts = mount("", "/srv/tls.old");
+
+        assertThatThrownBy(() -> new TokenFile(file, mounts, () -> nanos)).hasMessageContaining("replaced or deleted");
+    }
+
+    @Test
     void otherMountsDoNotMatter() throws IOException {
         tokens = new TokenFile(file, mount("/token", "/srv/tls/token//deleted"), () -> nanos);
 

@@ -13,12 +13,15 @@ import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceEvent.Reason;
 import io.starling.api.v1.FenceOp;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.ledger.fences.TableFences;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fence that follows a lorry, and waits 30 s for its escort. */
 class MovingFencesTest {
@@ -150,6 +153,22 @@ class MovingFencesTest {
                 .hasSize(2 + dwells)
                 .filteredOn(event -> event.getKind() == FenceEvent.Kind.DWELL)
                 .hasSize(dwells);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K137: members are listed only once every object has met the last move",
+            withExceptions = AssertionError.class)
+    void theMembersOfAFenceThatKeepsMovingCanBeListed() {
+        level = Level.ofThisRelease();
+        slowDownTheScan();
+        TableFences fences = table.rows.table.fences;
+
+        assertThat(IntStream.range(0, 50).anyMatch(move -> {
+                    change(SECOND, moveTo(1 + move * 1e-5));
+                    return fences.isSettled(Objects.requireNonNull(fences.named("convoy")));
+                }))
+                .isTrue();
     }
 
     private void slowDownTheScan() {
