@@ -190,7 +190,7 @@ public final class Rescue {
                 ask.getAsker(),
                 RescueMessage.newBuilder()
                         .setQuestion(envelope.getRescue().getQuestion())
-                        .setNode(remains.get().setHeld(held)));
+                        .setNode(remains.get().setHeld(held).addAllFormer(origin.getFormerList())));
     }
 
     /** A survivor that another call has held since belongs to that one. */

@@ -45,7 +45,11 @@ final class Successions {
                 survey.holders().stream().map(Survivor::ledger).toList();
         return Succession.newBuilder()
                 .setPlan(survey.plan())
-                .addAllFormer(former)
+                .addAllFormer(Stream.concat(
+                                survey.survivors.stream().flatMap(node -> node.agent().getFormerList().stream()),
+                                former.stream())
+                        .distinct()
+                        .toList())
                 .setGroup(group())
                 .setState(state(cluster))
                 .addAllSteps(IntStream.range(0, Shards.COUNT)

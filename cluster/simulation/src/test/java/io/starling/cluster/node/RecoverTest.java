@@ -416,6 +416,25 @@ class RecoverTest {
         assertThat(cluster.seqs("b")).hasSize(CARS);
     }
 
+    @Test
+    void soItDoesIfItIsAskedThroughANodeThatJoinedInBetween() {
+        var cluster = new Disaster(7, 6);
+        cluster.leaveOnly("a");
+        cluster.recover("a");
+        for (String node : List.of("b", "c", "d", "e")) {
+            cluster.world.node(node).wipe();
+            cluster.start(node);
+        }
+        cluster.awaitWhole("a", 5);
+        cluster.leaveOnly("a", "b");
+
+        cluster.recover("b");
+
+        cluster.start("f");
+        cluster.world.runFor(millis(3_000));
+        assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactly("f");
+    }
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("recover.seeds", 5));
     }
