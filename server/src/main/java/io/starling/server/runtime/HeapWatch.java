@@ -6,14 +6,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.NodeRoom;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import javax.management.NotificationEmitter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,8 @@ public final class HeapWatch {
 
     /** Of the limit. A young collection that frees less has found the end of the old garbage. */
     private static final double LEAST_FREED_SHARE = 0.005;
+
+    private static final Set<String> FULL_COLLECTORS = Set.of("G1 Old Generation", "MarkSweepCompact");
 
     private final NodeRoom room;
     private final LongSupplier oldBytes;
@@ -85,7 +90,22 @@ public final class HeapWatch {
         var watch = new HeapWatch(room, oldBytes, System::gc, new YoungCollections()::bringOnNext, System::nanoTime);
         var thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("room", true));
         thread.execute(() -> watch.keepLooking(thread));
+        followFullCollections(room, old, thread);
         return thread;
+    }
+
+    /** A heap that fills while this thread rests or waits for a marking gets a full collection, which leaves no garbage. */
+    private static void followFullCollections(NodeRoom room, List<MemoryPoolMXBean> old, ExecutorService whileRunning) {
+        for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+            if (FULL_COLLECTORS.contains(collector.getName()) && collector instanceof NotificationEmitter emitter) {
+                emitter.addNotificationListener(
+                        (notification, unused) -> room.onMeasured(old.stream()
+                                .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+                                .sum()),
+                        notification -> !whileRunning.isShutdown(),
+                        null);
+            }
+        }
     }
 
     /** A heap that no burst could fill sooner is looked at less often, which spares an idle node wake-ups. */

@@ -25,6 +25,11 @@ public final class SessionBuffer {
         return end - taken;
     }
 
+    /** What its arrays take on the heap. */
+    public int capacity() {
+        return bytes.length + former.length;
+    }
+
     /** They stay as they are until {@link #reuse}. */
     public ByteString take() {
         ByteString view = UnsafeByteOperations.unsafeWrap(bytes, taken, size());

@@ -97,6 +97,11 @@ final class SimEnv extends SimThread implements Env {
     }
 
     @Override
+    void burst() {
+        world.aroundTurn.accept(self, super::burst);
+    }
+
+    @Override
     void onIdle() {
         Objects.requireNonNull(actor).onIdle();
     }

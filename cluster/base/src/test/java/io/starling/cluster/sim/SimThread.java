@@ -106,7 +106,7 @@ public class SimThread {
         }
     }
 
-    private void burst() {
+    void burst() {
         left = mailbox.size() + 1;
         proceed();
     }

@@ -1,5 +1,6 @@
 package io.starling.cluster.sim;
 
+import io.starling.cluster.env.Address;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -30,6 +31,9 @@ public final class World {
 
     /** The files that are renamed only to be written over, which counts as their removal. */
     public Predicate<String> isRenamedForReuse = file -> false;
+
+    /** Runs each turn of an actor, in a world without costs. A test may measure it. */
+    public BiConsumer<Address, Runnable> aroundTurn = (actor, turn) -> turn.run();
 
     /** An exception that stopped a node. */
     public record Stop(String node, long atNanos, Throwable cause) {}

@@ -39,6 +39,7 @@ final class FenceService {
     private final StepBacklog backlog;
     private final EventServer server;
     private final CatalogPages pages;
+    private final EventAsks eventAsks;
     private final long startNanos;
     private final List<Waiting> waiting = new ArrayList<>();
 
@@ -65,6 +66,7 @@ final class FenceService {
                         peer,
                         LedgerMessage.newBuilder()
                                 .setFenceRepair(FenceRepair.newBuilder().setRecordsAsk(ask))));
+        eventAsks = new EventAsks(env, server, repair::expiredThrough, sidework);
         startNanos = env.nanos();
     }
 
@@ -174,10 +176,7 @@ final class FenceService {
         if (ask.hasEventsAsk()) {
             boolean due = overdue || haveReached(ask.getEventsAsk());
             if (due) {
-                server.read(
-                        ask.getEventsAsk(),
-                        repair::expiredThrough,
-                        result -> send(to, FenceMessage.newBuilder().setEventsResult(result)));
+                eventAsks.onAsk(to, ask.getEventsAsk());
             }
             return due;
         }
@@ -209,9 +208,5 @@ final class FenceService {
         return copy == null
                 ? null
                 : new EventCopy(copy.snapshot, copy.table.fences.lastEvent(), copy.peers, copy.table.lostTimes());
-    }
-
-    private void send(Address to, FenceMessage.Builder result) {
-        Mail.send(env, to, LedgerMessage.newBuilder().setFences(result));
     }
 }

@@ -7,6 +7,7 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Unready;
+import io.starling.cluster.queries.QueryActors;
 import io.starling.model.BadInput;
 import io.starling.model.Centres;
 import io.starling.model.Limits;
@@ -24,6 +25,9 @@ import java.util.TreeMap;
 final class CentredQueries implements QueryPort {
     private static final int MOST_TRIES = 8;
 
+    /** Queries and answers of this size together are prepared and measured within a slice of an actor's time. */
+    private static final int LIGHT_BYTES = 16 << 10;
+
     private final class Call implements Reply<List<Answers>> {
         private final List<Query> queries;
         private final Reply<List<Answers>> reply;
@@ -31,11 +35,13 @@ final class CentredQueries implements QueryPort {
         /** By the index of the query. */
         private final Map<Integer, Guess> guesses = new TreeMap<>();
 
+        private final long queryBytes;
         private int tries;
 
         Call(List<Query> queries, Reply<List<Answers>> reply) {
             this.queries = queries;
             this.reply = reply;
+            queryBytes = queries.stream().mapToLong(Query::getSerializedSize).sum();
             for (int i = 0; i < queries.size(); i++) {
                 if (Centres.isIn(queries.get(i))) {
                     guesses.put(i, new Guess(queries.get(i)));
@@ -61,6 +67,19 @@ final class CentredQueries implements QueryPort {
 
         @Override
         public void done(List<Answers> answers) {
+            long answerBytes = answers.stream().mapToLong(Answers::heldBytes).sum();
+            if (queryBytes + answerBytes <= LIGHT_BYTES) {
+                judge(answers);
+            } else {
+                actors.runAside(answerBytes, () -> {
+                    if (!isAbandoned()) {
+                        judge(answers);
+                    }
+                });
+            }
+        }
+
+        private void judge(List<Answers> answers) {
             List<Answer> centres =
                     answers.stream().limit(guesses.size()).map(Answers::decoded).toList();
             List<Answers> results = new ArrayList<>(answers.subList(guesses.size(), answers.size()));
@@ -115,8 +134,10 @@ final class CentredQueries implements QueryPort {
     }
 
     private final QueryPort regions;
+    private final QueryActors actors;
 
-    CentredQueries(QueryPort regions) {
+    CentredQueries(QueryPort regions, QueryActors actors) {
+        this.actors = actors;
         this.regions = regions;
     }
 

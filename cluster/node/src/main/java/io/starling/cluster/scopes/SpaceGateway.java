@@ -172,7 +172,12 @@ public final class SpaceGateway implements SpacePort {
     private Ports ports(int space, WritePort ownWrites, QueryPort regions) {
         MapPort maps = admin.maps(space);
         return new Ports(
-                ownWrites, new CentredQueries(new RoadQueries(regions, maps)), admin, fences(space), maps, this);
+                ownWrites,
+                new CentredQueries(new RoadQueries(regions, maps), queries),
+                admin,
+                fences(space),
+                maps,
+                this);
     }
 
     private FencePort fences(int space) {

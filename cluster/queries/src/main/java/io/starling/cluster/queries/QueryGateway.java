@@ -61,6 +61,7 @@ final class QueryGateway implements Actor {
     final Env env;
     final WatchPolls polls;
 
+    private final Commons commons;
     private final Timeline timeline;
     private final OverdueWarnings warnings;
     private final ReadBarrier barrier;
@@ -93,6 +94,7 @@ final class QueryGateway implements Actor {
 
     QueryGateway(Env env, Commons commons, GatewayReports reports, Accounts spaces) {
         this.env = env;
+        this.commons = commons;
         timeline = new Timeline(env, spaces, commons.actors);
         warnings = new OverdueWarnings(env, timeline);
         barrier = new ReadBarrier(env);
@@ -204,6 +206,7 @@ final class QueryGateway implements Actor {
             }
             hosts.review(plans);
             plans.migrate();
+            commons.chargeBuffers(env.room());
         }
         if (cutArrived) {
             cutArrived = false;

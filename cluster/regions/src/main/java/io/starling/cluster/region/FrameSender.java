@@ -94,6 +94,11 @@ final class FrameSender {
         return session.unheardBytes() + late.bytes();
     }
 
+    /** The same with the room that its buffers have to spare. */
+    long heapBytes() {
+        return bytes() + entries.buffer.capacity() + lateEntries.buffer.capacity();
+    }
+
     void reuseIfHeard() {
         if (batches.isEmpty() && unmerged.isEmpty()) {
             entries.buffer.reuseHeard(session);

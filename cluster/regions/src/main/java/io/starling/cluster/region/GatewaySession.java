@@ -31,6 +31,9 @@ final class GatewaySession implements FrameSender.Parts {
     /** A long query takes as long to start as one short one for each of these that it is charged. */
     private static final int BYTES_PER_START = 6000;
 
+    /** The same for the query's own bytes. Its ids and tags are parsed and indexed one by one. */
+    private static final int QUERY_BYTES_PER_START = 200;
+
     private static final int PARTS_PER_LATE_START = 4;
 
     final Peer gateway;
@@ -121,7 +124,7 @@ final class GatewaySession implements FrameSender.Parts {
             HostedPart part = queueOf(install).equals(queue) ? find(install.part) : null;
             if (part != null && part.waiting) {
                 start(part, install, bytes, regions.apply(install.region));
-                left -= 1 + part.bytes / BYTES_PER_START;
+                left -= 1 + part.bytes / BYTES_PER_START + install.query(bytes).size() / QUERY_BYTES_PER_START;
             }
         }
         lateStarts -= most - left;

@@ -44,6 +44,7 @@ final class GatewaySessions {
     private final Map<Address, Opened> opened = new HashMap<>();
     private final List<@Nullable GatewaySession> byNumber = new ArrayList<>();
     private List<Peer> members = List.of();
+    private long chargedBytes;
 
     GatewaySessions(Env env, long heapBytes) {
         this.env = env;
@@ -74,11 +75,17 @@ final class GatewaySessions {
         closeIf(each -> each.silentTicks * RegionHost.REPORT_NANOS > MOST_SILENT_NANOS);
     }
 
-    /** Ends the session that is furthest behind if all together keep too much. */
+    /** Charges the node for what the sessions keep, and ends the one that is furthest behind if that is too much. */
     void closeIfBacklogged() {
         long bytes = 0;
+        long heapBytes = 0;
         for (GatewaySession each : all()) {
             bytes += each.frame.bytes();
+            heapBytes += each.frame.heapBytes();
+        }
+        if (heapBytes != chargedBytes) {
+            env.room().charge(heapBytes - chargedBytes);
+            chargedBytes = heapBytes;
         }
         if (bytes > mostUnheardInAllBytes) {
             closeIf(Collections.max(all(), Comparator.comparingLong(each -> each.frame.bytes()))::equals);

@@ -30,6 +30,7 @@ final class Results implements PartialSink {
 
         private final PartialEntries.Writer entries = new PartialEntries.Writer();
         private int mostBytes;
+        private int capacity;
 
         private Parcel(int session) {
             this.session = session;
@@ -47,6 +48,8 @@ final class Results implements PartialSink {
     // The most that each parcel has ever held, in sum, and the most that all have held at once since the last trim.
     private long grownBytes;
     private long recentBytes;
+
+    private long keptBytes;
 
     @Override
     public void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
@@ -95,6 +98,8 @@ final class Results implements PartialSink {
             bytes += parcel.entries.size();
             receiver.accept(parcel);
             parcel.entries.buffer.reuse();
+            keptBytes += parcel.entries.buffer.capacity() - parcel.capacity;
+            parcel.capacity = parcel.entries.buffer.capacity();
             parcel.answered.clear();
             parcel.refused.clear();
         }
@@ -105,10 +110,21 @@ final class Results implements PartialSink {
     /** Lets go of buffers that a burst has grown, unless the time since the last call has needed them. */
     void trim() {
         if (grownBytes > KEPT_BYTES + MOST_ROOM_PER_BYTE * recentBytes) {
-            Arrays.fill(bySession, null);
-            grownBytes = 0;
+            letGo();
         }
         recentBytes = 0;
+    }
+
+    /** What its buffers took when they were last emptied. */
+    long keptBytes() {
+        return keptBytes;
+    }
+
+    /** Drops its buffers, which must be empty. */
+    void letGo() {
+        Arrays.fill(bySession, null);
+        grownBytes = 0;
+        keptBytes = 0;
     }
 
     private void note(long tag, Kind kind) {

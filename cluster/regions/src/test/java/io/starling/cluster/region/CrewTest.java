@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.feed.FeedReader;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.parts.PartialEntries;
@@ -133,6 +134,25 @@ class CrewTest {
 
         assertThat(arrays.get(1)).isSameAs(arrays.get(0));
         assertThat(arrays.get(3).length).isLessThan(1000);
+    }
+
+    @Test
+    void theBuffersOfAllThreadsAreChargedAndKeepToAPartOfTheRoom() {
+        var room = new NodeRoom(100 << 20);
+        Env small = new ForwardingEnv(env) {
+            @Override
+            public NodeRoom room() {
+                return room;
+            }
+        };
+        shift = new Crew(small, 2, this::hear).newShift(region -> region.id, (region, hand) -> {
+            nanos += nanosPerRegion;
+            hand.results.partial(region.id, 4, 0, true, new byte[500_000], 0, 500_000);
+        });
+
+        assertThat(rounds(3, 20_000_000)).isEqualTo(4);
+        assertThat(heard).hasSize(regions.size());
+        assertThat(room.usedBytes()).isBetween(500_000L, room.limitBytes() / 32);
     }
 
     /** Returns how many threads the last round took. */

@@ -74,7 +74,7 @@ class ManyReadersTest {
         enter(0, MEMBERS);
         for (int more = 1; more <= 20; more++) {
             enter(MEMBERS + more - 1, MEMBERS + more);
-            long least = MEMBERS + more;
+            long least = (long) MEMBERS + more;
             cluster.fences.members("f0", reply(found -> counts.add(countOf(found) - least)));
         }
         awaitAnswers(20);

@@ -25,6 +25,10 @@ public final class CommonRows {
     private static final int MOST_UNANSWERED = 2;
     private static final long MOST_WAITING_BYTES = 2L * Limits.MESSAGE_BYTES;
     private static final int ROW_OVERHEAD_BYTES = 256;
+
+    /** A parsed row takes so many times its weight on the heap, whether or not its caller still waits. */
+    private static final int PARSED_TIMES = 3;
+
     private static final int RETRY_AFTER_MS = 250;
 
     private final Env env;
@@ -55,15 +59,25 @@ public final class CommonRows {
         long bytes = arrived.stream().mapToLong(Waiting::weight).sum();
         env.execute(() -> {
             Optional<String> refusal = lease.refusalOfWrites(env.nanos());
-            if (refusal.isPresent() || waitingBytes + bytes > MOST_WAITING_BYTES) {
+            if (refusal.isPresent() || waitingBytes + bytes > MOST_WAITING_BYTES || lacksRoomFor(bytes)) {
                 fail(arrived, Outcome.REFUSED, refusal.orElse("Too many changes of fences wait. Send these again."));
                 return;
             }
             movedNanos = queue.isEmpty() ? env.nanos() : movedNanos;
             queue.addAll(arrived);
-            waitingBytes += bytes;
+            count(bytes);
             onArrival.run();
         });
+    }
+
+    /** Those that wait for no others always get in, since deleting fences is a way to make room. */
+    private boolean lacksRoomFor(long bytes) {
+        return !queue.isEmpty() && !env.room().fits(PARSED_TIMES * bytes);
+    }
+
+    private void count(long bytes) {
+        waitingBytes += bytes;
+        env.room().charge(PARSED_TIMES * bytes);
     }
 
     boolean isEmpty() {
@@ -79,7 +93,7 @@ public final class CommonRows {
         var batch = new Batch();
         do {
             Waiting next = queue.remove();
-            waitingBytes -= next.weight();
+            count(-next.weight());
             batch.taken.add(next);
             batch.bytes += next.row.getSerializedSize();
         } while (!queue.isEmpty()
@@ -95,7 +109,7 @@ public final class CommonRows {
         if (!queue.isEmpty() && env.nanos() - movedNanos >= ageNanos) {
             fail(queue, Outcome.REFUSED, why);
             queue.clear();
-            waitingBytes = 0;
+            count(-waitingBytes);
         }
     }
 
@@ -140,7 +154,7 @@ public final class CommonRows {
             unanswered--;
             for (int i = taken.size() - 1; i >= 0; i--) {
                 queue.addFirst(taken.get(i));
-                waitingBytes += taken.get(i).weight();
+                count(taken.get(i).weight());
             }
         }
     }

@@ -150,7 +150,7 @@ public final class Budget {
         return (double) usedBytes.get() / limitBytes;
     }
 
-    private boolean makeRoom(Account asker) {
+    private boolean makeRoom(Account asker, boolean asNew) {
         long nowNanos = clock.getAsLong();
         long limit = limitNow();
         if (nowNanos - searchedNanos >= SEARCH_NANOS) {
@@ -158,7 +158,7 @@ public final class Budget {
             evictDownTo(limit / 2, nowNanos - GRACE_NANOS, "it kept the node waiting");
             cutOffLingerers(nowNanos);
         }
-        if (asker.holder == null || (whole == null && nowNanos - asker.openedNanos < GRACE_NANOS)) {
+        if (asNew || asker.holder == null || (whole == null && nowNanos - asker.openedNanos < GRACE_NANOS)) {
             return usedBytes.get() <= limit;
         }
         if (stayingBytes() > limit + limit / 8) {
@@ -271,6 +271,10 @@ public final class Budget {
 
         /** Counts bytes that are held already, and tells whether they fit. */
         public boolean add(long bytes) {
+            return add(bytes, false);
+        }
+
+        private boolean add(long bytes, boolean asNew) {
             long used;
             synchronized (this) {
                 if (closed) {
@@ -286,12 +290,19 @@ public final class Budget {
                     listed = evictable.add(this);
                 }
             }
-            return bytes <= 0 || used <= limitNow() / 4 * 3 || makeRoom(this);
+            return bytes <= 0 || used <= limitNow() / 4 * 3 || makeRoom(this, asNew);
         }
 
-        /** Counts an answer that may wait for a slow reader. A small one fits even when others have used up the room. */
+        /**
+         * Counts an answer that may wait for a slow reader. A small one fits even when others have used up the room.
+         * A large one is new work, however old its call, so no answer that has begun is ended for it.
+         */
         public boolean addAnswer(long bytes) {
-            return bytes <= SMALL_ANSWER_BYTES || take(bytes);
+            if (bytes <= SMALL_ANSWER_BYTES || add(bytes, true)) {
+                return true;
+            }
+            give(bytes);
+            return false;
         }
 
         /** The same for the one answer of a call that other calls may have too. It counts once, until the last of them closes. */

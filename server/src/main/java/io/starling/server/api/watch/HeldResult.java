@@ -115,6 +115,10 @@ final class HeldResult {
         return QUERY_BYTES + memberBytes;
     }
 
+    static int bytesOf(byte[] member) {
+        return MEMBER_BYTES + member.length;
+    }
+
     Collection<byte[]> members() {
         return byKey.values();
     }
@@ -155,13 +159,13 @@ final class HeldResult {
 
     private void put(int key, byte[] member, News news) {
         onGone(byKey.put(key, member), news);
-        memberBytes += MEMBER_BYTES + member.length;
+        memberBytes += bytesOf(member);
         news.onCome(member);
     }
 
     private void onGone(byte @Nullable [] member, News news) {
         if (member != null) {
-            memberBytes -= MEMBER_BYTES + member.length;
+            memberBytes -= bytesOf(member);
             news.onGone(member);
         }
     }

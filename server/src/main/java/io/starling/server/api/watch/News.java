@@ -28,6 +28,9 @@ final class News {
     /** False while pieces of the result are still to come. */
     boolean whole;
 
+    /** What those that have gone take on the heap. */
+    long goneBytes;
+
     private int goneAgain;
 
     void onCome(byte[] member) {
@@ -37,6 +40,7 @@ final class News {
     void onGone(byte[] member) {
         if (!ReadyMembers.flag(member)) {
             gone.add(member);
+            goneBytes += HeldResult.bytesOf(member);
             return;
         }
         ReadyMembers.clearFlag(member);
@@ -50,6 +54,7 @@ final class News {
         result = null;
         gone.clear();
         come.clear();
+        goneBytes = 0;
         goneAgain = 0;
     }
 }

@@ -15,6 +15,9 @@ final class Newsroom {
     /** Whether what is told now has waited too long to be fresh. */
     boolean late;
 
+    /** The sum of their {@link News#goneBytes}. Whoever changes those adds to it. */
+    long goneBytes;
+
     private final List<News> all = new ArrayList<>(1);
     private ResultLines lines = new ResultLines();
     private int used;
@@ -68,6 +71,7 @@ final class Newsroom {
             lines.write(result, news, output);
             result.news = HeldResult.NO_NEWS;
         }
+        goneBytes -= news.goneBytes;
         if (news.come.size() + news.gone.size() > MOST_KEPT_MEMBERS) {
             all.set(index, new News());
             lines = new ResultLines();

@@ -137,6 +137,7 @@ final class WatchLines {
         }
         count();
         newsroom.tellAll(output);
+        count();
     }
 
     private static boolean hasProgress(Fields frame) {
@@ -269,16 +270,23 @@ final class WatchLines {
         news.cause = cause;
         news.whole = !more;
         heldBytes -= held.bytes();
+        newsroom.goneBytes -= news.goneBytes;
         held.apply(change, ready, news);
         heldBytes += held.bytes();
-        if (heldBytes - countedBytes > UNCOUNTED_BYTES) {
+        newsroom.goneBytes += news.goneBytes;
+        if (countableBytes() - countedBytes > UNCOUNTED_BYTES) {
             count();
         }
     }
 
+    /** A member that has moved or left is kept as it was until its reader has been told. */
+    private long countableBytes() {
+        return heldBytes + (newsroom.goneBytes > UNCOUNTED_BYTES ? newsroom.goneBytes : 0);
+    }
+
     private void count() {
-        long bytes = heldBytes - countedBytes;
-        countedBytes = heldBytes;
+        long bytes = countableBytes() - countedBytes;
+        countedBytes += bytes;
         if (bytes != 0 && !memory.add(bytes) && heldBytes > FREE_BYTES) {
             throw Refusal.unavailable(memory.refusal());
         }

@@ -125,6 +125,16 @@ class BudgetTest {
     }
 
     @Test
+    void anAnswerThatHasNotBegunIsRefusedAndEndsNoOther() {
+        call("answering", 70, false);
+        Budget.Account waiting = call("waiting", 0, false);
+        nowNanos += Budget.GRACE_NANOS;
+
+        assertThat(waiting.addAnswer(30 * MB)).isFalse();
+        assertThat(evicted).isEmpty();
+    }
+
+    @Test
     void aClosedCallCountsWhileAThreadStillWorksOnIt() {
         Budget.Account gone = call("gone", 40, false);
         gone.pin();

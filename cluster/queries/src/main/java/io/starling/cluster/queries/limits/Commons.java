@@ -57,6 +57,7 @@ public final class Commons {
     public final Atlas atlas;
 
     private final Accounts accounts;
+    private long chargedBytes;
 
     private Commons(int actor, int actors, long heapBytes, Accounts accounts) {
         this.actor = actor;
@@ -87,6 +88,18 @@ public final class Commons {
     public Share share(Buffer use, long limitBytes) {
         return new Share(
                 accounts.buffers.computeIfAbsent(use, first -> new AtomicLongArray(actors)), actor, limitBytes);
+    }
+
+    /** Charges the node for what this actor has last said of its buffers. They grow by doubling, so they take up to twice that. */
+    public void chargeBuffers(NodeRoom node) {
+        long bytes = 0;
+        for (AtomicLongArray used : accounts.buffers.values()) {
+            bytes += 2 * used.get(actor);
+        }
+        if (bytes != chargedBytes) {
+            node.charge(bytes - chargedBytes);
+            chargedBytes = bytes;
+        }
     }
 
     /** A table of hints that any actor may overwrite, so that each learns from all. It is made at the first call. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.oneshots;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedMember;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Splices a one-shot query's answer from its changes, part by part. They are read newest first,
@@ -68,13 +70,34 @@ final class AnswerParts implements Answers {
     private int given;
     private final long heldBytes;
 
-    /** The first change is a reset. */
-    static AnswerParts of(List<Piece> changes, Plan plan, Search search, long snapshot, Verdicts verdicts) {
+    /** The first change is a reset. Only the verdict is made here, and all else by the thread that reads it. */
+    static Answers of(List<Piece> changes, Plan plan, Search search, long snapshot, Verdicts verdicts) {
         Optional<StaleCause> stale = verdicts.of(
                 snapshot,
                 () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0),
                 (long) STEPS_PER_WEIGHT * search.weight());
-        return new AnswerParts(changes, search, snapshot, stale);
+        return new Unread(
+                bytesOf(changes), Suppliers.memoize(() -> new AnswerParts(changes, search, snapshot, stale))::get);
+    }
+
+    private record Unread(long heldBytes, Supplier<AnswerParts> parts) implements Answers {
+        @Override
+        public boolean hasNext() {
+            return parts.get().hasNext();
+        }
+
+        @Override
+        public ByteString next() {
+            return parts.get().next();
+        }
+    }
+
+    private static long bytesOf(List<Piece> changes) {
+        long bytes = 0;
+        for (Piece piece : changes) {
+            bytes += piece.change.length;
+        }
+        return bytes;
     }
 
     private static float reach(List<Piece> changes, Plan plan, Search search) {
@@ -94,7 +117,7 @@ final class AnswerParts implements Answers {
             answer.setCount(reader.count());
         }
         head = answer.build().toByteString();
-        heldBytes = changes.stream().mapToLong(piece -> piece.change.length).sum();
+        heldBytes = bytesOf(changes);
     }
 
     @Override

@@ -20,6 +20,9 @@ import java.util.function.Predicate;
 public final class Batches {
     private static final int MOST_QUERIES = 50_000;
 
+    /** Once a turn has answered so many queries, further batches wait for the next. */
+    private static final int ENOUGH_IN_A_TURN = 2_000;
+
     /** A batch with this part of the room is large. */
     private static final int LARGE_PARTS = 8;
 
@@ -81,6 +84,7 @@ public final class Batches {
         if (pending.isEmpty()) {
             return;
         }
+        int answered = 0;
         for (Batch batch : List.copyOf(pending)) {
             plans.publish(batch);
             var verdicts = new Verdicts(
@@ -88,7 +92,10 @@ public final class Batches {
             long snapshot = batch.commonSnapshot(verdicts.through());
             if (!batch.failure.isEmpty()) {
                 fail(batch, batch.failure);
+            } else if (snapshot != 0 && answered >= ENOUGH_IN_A_TURN) {
+                env.execute(() -> {});
             } else if (snapshot != 0) {
+                answered += batch.queries.size();
 
                 List<Answers> answers = batch.queries.stream()
                         .map(query -> query.answer(snapshot, verdicts))

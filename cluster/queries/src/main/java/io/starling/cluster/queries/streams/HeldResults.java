@@ -32,19 +32,26 @@ final class HeldResults {
     static final class Spares {
         private static final int MOST = 64;
 
+        /** The idle ones keep to this part of that limit. */
+        private static final int IDLE_PARTS = 4;
+
         private final ArrayDeque<ProtoBuffer> buffers = new ArrayDeque<>();
 
         private final Unpacker unpacker = new Unpacker();
         private final ChangeReader reader = new ChangeReader();
         private final ChangeBuffer leavers = new ChangeBuffer();
         private final Share share;
+        private final long mostIdleBytes;
         private long heldBytes;
+        private long idleBytes;
 
         /** The streams that hold any results. */
         private int holders;
 
-        Spares(Share share) {
+        /** Takes how many actors have a share of the same limit. */
+        Spares(Share share, int actors) {
             this.share = share;
+            mostIdleBytes = share.most() / IDLE_PARTS / actors;
         }
 
         void settle() {
@@ -52,12 +59,15 @@ final class HeldResults {
         }
 
         ProtoBuffer take() {
-            return buffers.isEmpty() ? new ProtoBuffer() : buffers.removeLast();
+            ProtoBuffer buffer = buffers.isEmpty() ? new ProtoBuffer() : buffers.removeLast();
+            idleBytes -= buffer.array().length;
+            return buffer;
         }
 
         void give(ProtoBuffer buffer) {
             if (buffers.size() < MOST) {
-                buffer.clear(2 * FRAME_BYTES);
+                buffer.clear((int) Math.min(2 * FRAME_BYTES, mostIdleBytes - idleBytes));
+                idleBytes += buffer.array().length;
                 buffers.add(buffer);
             }
         }

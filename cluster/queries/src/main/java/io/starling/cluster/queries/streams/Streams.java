@@ -100,7 +100,7 @@ public final class Streams {
         atlas = commons.atlas;
         mapChanges = new MapChanges(atlas, plans, watches, env.nanos());
         long resultBytes = commons.heapBytes / HEAP_PARTS_FOR_HELD_RESULTS;
-        spares = new HeldResults.Spares(commons.share(Commons.Buffer.HELD_RESULTS, resultBytes));
+        spares = new HeldResults.Spares(commons.share(Commons.Buffer.HELD_RESULTS, resultBytes), commons.actors);
         lateShared = new LateResults.Shared(commons.share(Commons.Buffer.LATE_RESULTS, resultBytes));
         streamsOfNode = commons.count(Commons.Count.STREAMS);
         operationBytes = commons.count(Commons.Count.OPERATION_BYTES);

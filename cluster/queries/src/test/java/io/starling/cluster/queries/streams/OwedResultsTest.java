@@ -46,7 +46,7 @@ class OwedResultsTest {
     }
 
     private static Map<Integer, String> takeAll(OwedResults owed) {
-        var held = new HeldResults(new HeldResults.Spares(new Share(new AtomicLongArray(1), 0, Long.MAX_VALUE)));
+        var held = new HeldResults(new HeldResults.Spares(new Share(new AtomicLongArray(1), 0, Long.MAX_VALUE), 1));
         for (owed.seal(); !owed.isEmpty(); ) {
             owed.takeOne(held);
         }
