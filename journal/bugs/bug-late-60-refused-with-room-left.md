@@ -8,6 +8,6 @@
 
 **Fix.** Marks get their places after the reports. A refusal is excused only if the space is full or deleted. Otherwise it is a failed write like any other, with its own text and a short delay. `verify` no longer excuses that text.
 
-**Cost.** A gateway that gets no turn to add ids makes the results near them stale until the retry.
+**Cost.** A gateway that gets no turn to add ids makes the results near them stale until the retry. Marks in an earlier request, or an earlier part of a long body, can still hold the last places, and a retry of the refused write alone then passes.
 
 **Tests.** `SpaceLimitsTest.marksTakeNoPlaceFromANewIdBehindThem` and `aNewIdThatIsRefusedThoughThereIsRoomCountsAsLate`. Both failed before.

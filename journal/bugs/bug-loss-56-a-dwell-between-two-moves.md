@@ -6,7 +6,7 @@
 
 **Cause.** A large table meets a fence's editions a lap of its scan late, and then several at once. The dwell was due under the middle one, but only a timer writes it, and none had been armed.
 
-**Fix.** From level 8 on, an object that meets an edition late first gets the dwell that was due under the one before. Leaves already had that rule.
+**Fix.** From level 8 on, an object that meets an edition late first gets the dwell that was due under the one before, with the time at which it was due. Leaves already had that rule.
 
 **Cost.** None. Steps of level 7 keep their events.
 

@@ -36,14 +36,24 @@ final class Tries {
     }
 
     private static boolean isExcused(Attempt attempt) {
-        // The Java client retries by itself, so its calls name such a refusal beside their last outcome.
-        String refusal = attempt.outcome() == Outcome.REFUSED
-                ? attempt.event().reply(WriteReply.parser()).getReason()
-                : "";
-        return attempt.outcome() == Outcome.INVALID
-                || NO_ROOM.matcher(refusal).find()
-                || (isCall(attempt.event())
-                        && NO_ROOM.matcher(attempt.detail().getError()).find());
+        return switch (attempt.outcome()) {
+            case INVALID -> true;
+            case REFUSED, UNKNOWN -> wasRefusedForRoom(attempt) || wasRetriedForRoom(attempt);
+            default -> wasRetriedForRoom(attempt);
+        };
+    }
+
+    /** To a caller whose requests may be repeated, a gateway says unknown in place of refused. One that it means has an until. */
+    private static boolean wasRefusedForRoom(Attempt attempt) {
+        WriteReply reply = attempt.event().reply(WriteReply.parser());
+        return NO_ROOM.matcher(reply.getReason()).find()
+                && (attempt.outcome() == Outcome.REFUSED || reply.getUntil() == 0);
+    }
+
+    /** The Java client retries by itself, and names such a refusal beside its last outcome. */
+    private static boolean wasRetriedForRoom(Attempt attempt) {
+        return isCall(attempt.event())
+                && NO_ROOM.matcher(attempt.detail().getError()).find();
     }
 
     private static boolean isCall(Event event) {

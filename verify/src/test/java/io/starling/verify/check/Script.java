@@ -71,11 +71,16 @@ final class Script {
     }
 
     Script unknownUntil(Write.Builder write, long until) {
+        return unknownUntil(write, until, "");
+    }
+
+    Script unknownUntil(Write.Builder write, long until, String reason) {
         return write(
                 write,
                 WriteReply.newBuilder()
                         .addOutcomes(Outcome.UNKNOWN)
                         .addSnapshots(0)
+                        .setReason(reason)
                         .setUntil(until));
     }
 

@@ -548,6 +548,12 @@ class VerdictTest {
                                 .sleep(600)
                                 .glance(20, false)),
                 new Case(
+                        "a lack of room excuses no write that may still apply",
+                        TRIED_UNMARKED,
+                        (s, bad) -> s.unknownUntil(update("c", 1, 3), bad ? 90 : 0, "has reached its limit maxIds")
+                                .sleep(600)
+                                .glance(20, false)),
+                new Case(
                         "only a cut excuses a gateway",
                         TRIED_UNMARKED,
                         (s, bad) -> refused(bad ? s : s.cutOff(500)).sleep(600).glance(20, false)),

@@ -136,11 +136,11 @@ final class SortedRows {
         if (limited == null || !limited.hasMaxIds()) {
             return;
         }
-        holdPlaces(batch, shift, false);
-        holdPlaces(batch, shift, true);
+        holdPlaces(limited, batch, shift, false);
+        holdPlaces(limited, batch, shift, true);
     }
 
-    private void holdPlaces(Sheet batch, int shift, boolean ofMarks) {
+    private void holdPlaces(Account space, Sheet batch, int shift, boolean ofMarks) {
         long[] ceilings = new long[Shards.COUNT];
         for (int place = firstWrite; place < endWrite; place++) {
             int shard = shards[place];
@@ -155,7 +155,7 @@ final class SortedRows {
             // place.
             long ceiling = ceilings[shard];
             if (!sheet.has(BatchLegend.AFTER_SEQ, place) || ceiling == 0) {
-                ceiling = placeless ? 0 : limited.ids.hold(shard, limited.maxIds());
+                ceiling = placeless ? 0 : space.ids.hold(shard, space.maxIds());
                 heldPlaces[shard] += ceiling > 0 ? 1 : 0;
                 ceilings[shard] = Math.max(ceilings[shard], ceiling);
             }

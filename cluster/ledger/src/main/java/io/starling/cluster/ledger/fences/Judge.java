@@ -205,7 +205,7 @@ final class Judge {
         Edition last = edition.previous();
         int visit = exact ? visits.find(object.slot, edition.fence) : Visits.NONE;
         if (visit != Visits.NONE && last != null && hasDweltBetween(visit, last, edition)) {
-            dwellIfDue(visit, last);
+            dwell(visit, last, Math.max(last.snapshot, dwellDue(visit, last)));
         }
         if (edition.mayOutdate(object.state.reported)) {
             await(visit, last, edition);
@@ -373,12 +373,13 @@ final class Judge {
 
     private void dwellIfDue(int visit, Edition edition) {
         if (dwellDue(visit, edition) <= snapshot) {
-            visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
-            write(
-                    visit,
-                    edition,
-                    event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, snapshot / 1000)));
+            dwell(visit, edition, snapshot);
         }
+    }
+
+    private void dwell(int visit, Edition edition, long at) {
+        visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
+        write(visit, edition, event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, at / 1000)));
     }
 
     /** Reads the object again after a write or the expiry of a mark. Returns whether it has a new report or removal. */

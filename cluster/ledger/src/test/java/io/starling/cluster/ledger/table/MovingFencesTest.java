@@ -149,6 +149,7 @@ class MovingFencesTest {
         change(SECOND, moveTo(2));
         IntStream.range(0, 10).forEach(i -> change(10 * SECOND));
 
+        assertThat(table.events).map(FenceEvent::getTime).isSorted();
         assertThat(table.events)
                 .hasSize(2 + dwells)
                 .filteredOn(event -> event.getKind() == FenceEvent.Kind.DWELL)
