@@ -52,7 +52,7 @@ final class QueuedLog extends Handler {
     public void flush() {
         var written = new CountDownLatch(1);
         writer.execute(written::countDown);
-        Uninterruptibles.awaitUninterruptibly(written, LONGEST_FLUSH);
+        var unused = Uninterruptibles.awaitUninterruptibly(written, LONGEST_FLUSH);
     }
 
     @Override
