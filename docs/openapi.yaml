@@ -250,7 +250,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: listFences
-      summary: Gives all fences, or from level 7 on those whose shape holds a place. Needs the role read.
+      summary: Gives all fences, or those whose shape holds a place. Needs the role read.
       parameters:
         - {name: lon, in: query, schema: {$ref: "#/components/schemas/Lon"}, example: 13.4}
         - {name: lat, in: query, schema: {$ref: "#/components/schemas/Lat"}, example: 52.5}
@@ -714,7 +714,7 @@ components:
         maxAgeSeconds:
           type: number
           minimum: 0
-          description: From level 7 on, and not in a fence. An object matches while its ageMs at the snapshot is at most this.
+          description: Not in a fence. An object matches while its ageMs at the snapshot is at most this.
         where:
           type: object
           description: Inclusive ranges, by field. An object without the field does not match.
@@ -849,7 +849,7 @@ components:
         error: {type: string}
     Query:
       type: object
-      description: From level 7 on, nearest may go with within, which may then have 12,000 corners.
+      description: A nearest query may go with within, which may then have 12,000 corners.
       oneOf: [{required: [nearest]}, {required: [circle]}, {required: [within], not: {required: [nearest]}}, {required: [ids]}]
       examples:
         - {nearest: {of: car-1, k: 1}, filter: {maxAgeSeconds: 60}}
@@ -864,7 +864,7 @@ components:
           properties:
             of:
               $ref: "#/components/schemas/Id"
-              description: From level 7 on. This object is the centre, and no member. Not with road or aheadSeconds, nor in a fence.
+              description: This object is the centre, and no member. Not with road or aheadSeconds, nor in a fence.
             lon: {$ref: "#/components/schemas/Lon"}
             lat: {$ref: "#/components/schemas/Lat"}
             k: {type: integer, minimum: 1, maximum: 1000}
