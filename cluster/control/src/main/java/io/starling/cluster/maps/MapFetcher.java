@@ -1,6 +1,5 @@
 package io.starling.cluster.maps;
 
-import com.google.common.collect.Iterables;
 import io.starling.cluster.copies.ChunkFetch;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -74,7 +73,9 @@ final class MapFetcher {
     /** One of those, if every file that it lacks has one. */
     String troubleWithAll() {
         Map<Long, String> troubles = troubles();
-        return troubles.size() < lacking.size() ? "" : Iterables.getFirst(troubles.values(), "");
+        return troubles.size() < lacking.size()
+                ? ""
+                : troubles.values().stream().findFirst().orElse("");
     }
 
     /** Comes with each poll. */
