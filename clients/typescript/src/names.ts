@@ -56,15 +56,15 @@ export class Names {
   }
 
   #nextWay(): Way | undefined {
-    const places = spread(this.#route.addresses.queue, MOST_OPEN_ROUNDS);
+    const places = spread(this.#route, MOST_OPEN_ROUNDS);
     for (const [key, way] of this.#ways) {
       if (!way.isBusy && !places.some((place) => place.key === key)) {
         this.#ways.delete(key);
         way.close();
       }
     }
-    for (let tries = 0; tries < places.length; tries++) {
-      const { key, address } = places[++this.#turn % places.length]!;
+    const first = ++this.#turn % this.#route.addresses.queue.length; // A copy serves only while the others cannot.
+    for (const { key, address } of [...places.slice(first), ...places.slice(0, first)]) {
       const way = this.#ways.get(key) ?? new Way(this.#route, address);
       this.#ways.set(key, way);
       if (way.isReady) return way;

@@ -40,6 +40,7 @@ export class Nodes {
   readonly #windows = new Map<string, Window>();
   #open = 0;
   #answeredAt = -Infinity;
+  #hasFailed = false;
 
   constructor(
     readonly route: Route,
@@ -57,6 +58,7 @@ export class Nodes {
   }
 
   leave(visit: Visit): void {
+    this.#hasFailed = true;
     this.#failed.add(visit.address);
     this.route.leave(visit);
   }
@@ -125,10 +127,9 @@ export class Nodes {
   ): Promise<Buffer | undefined> {
     if (this.#open++ >= MOST_OPEN_REQUESTS) await new Promise<void>((start) => this.#queued.add(start));
     try {
-      if (performance.now() - Math.max(queuedAt, this.#answeredAt) > this.retryForMs + attempt.silenceMs) {
-        throw new Unsent(`${this.route.addresses.urls.join(', ')}: no answer to the requests before this one`);
-      }
-      const bytes = await this.#send(path, body, attempt, ticket, method);
+      const bytes = await this.#whenRoom(queuedAt, attempt, (visit) =>
+        this.#send(visit, path, body, attempt, ticket, method),
+      );
       this.#answeredAt = performance.now();
       this.onServed();
       return bytes;
@@ -139,14 +140,28 @@ export class Nodes {
     }
   }
 
+  /** It sends at once, before another request can take that room. */
+  async #whenRoom<Answer>(
+    queuedAt: number,
+    attempt: Attempt,
+    send: (visit: Visit) => Promise<Answer>,
+  ): Promise<Answer> {
+    while (performance.now() - Math.max(queuedAt, this.#answeredAt) <= this.retryForMs + attempt.silenceMs) {
+      const visit = await this.route.visit();
+      if (!this.#hasFailed || visit.hasRoom) return send((attempt.visit = visit));
+      await visit.awaitChange();
+    }
+    throw new Unsent(`${this.route.addresses.urls.join(', ')}: no answer to the requests before this one`);
+  }
+
   async #send(
+    visit: Visit,
     path: string,
     body: string | undefined,
     attempt: Attempt,
     ticket: Ticket,
     method?: string,
   ): Promise<Buffer | undefined> {
-    const visit = (attempt.visit = await this.route.visit());
     const reply = await this.#exchange(visit, path, body, attempt, ticket, method);
     attempt.askedAt = reply.askedAt;
     ticket.creditMs = Number(reply.headers['starling-credit']) || 0;
@@ -160,7 +175,8 @@ export class Nodes {
     }
     const message = `${visit.address}: ${status} ${start.trim()}`;
     const isFinal = this.isFinal(visit.address, status, headers);
-    if (!(isFinal && isOwn)) this.leave(visit);
+    const isOnlyBalancer = this.route.onFailureReply(visit.address, reply) && this.count === 1;
+    if (!(isFinal && isOwn) && !isOnlyBalancer) this.leave(visit);
     throw isFinal ? new StarlingError(message) : new Unanswered(message);
   }
 

@@ -12,6 +12,8 @@ const LONG_SURVEY_MS = 4000;
 const SURVEY_EVERY_MS = 1000;
 /** A failover waits this long for DNS, and then goes on with the addresses that it has. */
 const LOOKUP_MS = 50;
+/** A balancer that has found no node is spared further connections for so long. */
+const SPARED_MS = 10_000;
 
 /** Asks all addresses for their cluster at the start. Then it keeps to one until that fails. */
 export class Route {
@@ -26,6 +28,7 @@ export class Route {
   #surveyedAt = -Infinity;
   #hasStarted = false;
   #failure = '';
+  readonly #sparedUntil = new WeakMap<Address, number>();
 
   constructor(
     servers: readonly string[],
@@ -75,6 +78,17 @@ export class Route {
     this.identity.onReply(address, reply.headers);
     if (this.#hasStarted) this.identity.settle(this.addresses.queue);
     if (this.identity.isOwn(reply.headers)) this.clock.onReply(reply);
+  }
+
+  /** Returns whether a balancer gave it. That routes each request anew, so connections only add to its work. */
+  onFailureReply(address: Address, { status, headers }: Reply): boolean {
+    const isBalancer = status >= 500 && !(CLUSTER_HEADER in headers);
+    if (isBalancer) this.#sparedUntil.set(address, performance.now() + SPARED_MS);
+    return isBalancer;
+  }
+
+  spares(address: Address): boolean {
+    return performance.now() < (this.#sparedUntil.get(address) ?? -Infinity);
   }
 
   leave(visit: Visit): void {

@@ -6,6 +6,11 @@ import type { LookupFunction } from 'node:net';
 import type { Address } from './addresses.js';
 import { Unanswered, Unsent } from './messages.js';
 
+/** After a failure, each request needs a new connection. Their handshakes must not keep a slow server from recovering. */
+const MOST_HANDSHAKES = 2;
+/** Those may have been lost, so another is tried after this. */
+const HANDSHAKE_MS = 1000;
+
 export interface Reply {
   status: number;
   headers: IncomingHttpHeaders;
@@ -22,6 +27,9 @@ export class Visit {
   readonly aim: { lookup?: LookupFunction } = {};
   readonly #protocol: typeof http | typeof https;
   readonly #agent: http.Agent;
+  readonly #waiters = new Set<() => void>();
+  #connections = 0;
+  #usedAt = performance.now();
   #open = 0;
   #isLeft = false;
 
@@ -37,6 +45,27 @@ export class Visit {
     this.#agent = new this.#protocol.Agent({ ...options, keepAlive: true, ...this.aim });
   }
 
+  /** Whether one more request would find a connection, or few others that wait for theirs. */
+  get hasRoom(): boolean {
+    return this.#open < this.#connections + MOST_HANDSHAKES || performance.now() - this.#usedAt >= HANDSHAKE_MS;
+  }
+
+  awaitChange(): Promise<void> {
+    return new Promise((resolve) => {
+      const wake = (): void => {
+        clearTimeout(timer);
+        this.#waiters.delete(wake);
+        resolve();
+      };
+      const timer = setTimeout(wake, HANDSHAKE_MS);
+      this.#waiters.add(wake);
+    });
+  }
+
+  #onChange(): void {
+    for (const wake of this.#waiters) wake();
+  }
+
   /** An abort closes its connection. */
   async exchange(
     path: string,
@@ -46,12 +75,16 @@ export class Visit {
     onPart = (): unknown => undefined,
     method: string = body === undefined ? 'GET' : 'POST',
   ): Promise<Reply> {
-    let askedAt = performance.now();
+    let askedAt = (this.#usedAt = performance.now());
     const request = this.#protocol.request(this.address.url + path, { method, signal, headers, agent: this.#agent });
     request.on('error', () => {}); // One that matters also ends the wait for the reply, or its reading.
     request.once('socket', (socket) => {
-      if (socket.connecting)
-        socket.once('encrypted' in socket ? 'secureConnect' : 'connect', () => (askedAt = performance.now()));
+      if (!socket.connecting) return;
+      socket.once('encrypted' in socket ? 'secureConnect' : 'connect', () => {
+        askedAt = performance.now();
+        this.#connections++;
+        this.#onChange();
+      });
     });
     this.#open++;
     try {
@@ -69,6 +102,7 @@ export class Visit {
       throw new Kind(`${this.address}: ${signal.aborted ? 'no answer' : cause.message}`, { cause });
     } finally {
       if (!request.writableFinished) request.destroy();
+      this.#onChange();
       if (--this.#open === 0 && this.#isLeft) this.#agent.destroy();
     }
   }
@@ -103,6 +137,7 @@ export class Visit {
   /** Lets the requests under way end first, since they may only be slow. */
   finish(): void {
     this.#isLeft = true;
+    this.#onChange();
     if (this.#open === 0) this.#agent.destroy();
   }
 }

@@ -4,6 +4,9 @@ import { LONGEST_PAUSE_MS, PAUSE_MS } from './nodes.js';
 import type { Route } from './route.js';
 import { Visit } from './visit.js';
 
+/** One is enough for a balancer that routes each request, unless that has led to a silent node. */
+const WAYS_TO_THE_SPARED = 2;
+
 /** It has one unanswered request at most, and rests ever longer while those fail. */
 export class Way {
   readonly address: Address;
@@ -23,7 +26,10 @@ export class Way {
     return !this.isBusy && performance.now() >= this.#restsUntil;
   }
 
-  /** Returns whether the answer begins as wanted. If not, it connects anew, which may lead elsewhere. */
+  /**
+   * Returns whether the answer begins as wanted.
+   * If not, it connects anew, which may lead elsewhere. It keeps a balancer that has answered for itself.
+   */
   async post(path: string, body: string, ms: number, wanted = ''): Promise<boolean> {
     this.isBusy = true;
     const headers = { ...this.#route.headers, ...this.#route.clock.stamp(ms) };
@@ -35,8 +41,10 @@ export class Way {
     }
     this.#restsUntil = performance.now() + (this.#pauseMs * (1 + Math.random())) / 2;
     this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
-    this.#visit.finish();
-    this.#visit = new Visit(this.address);
+    if (!reply || !this.#route.onFailureReply(this.address, reply)) {
+      this.#visit.finish();
+      this.#visit = new Visit(this.address);
+    }
     return false;
   }
 
@@ -53,9 +61,10 @@ export interface Place {
 }
 
 /** Each address once, and then copies of them in turn until there are so many. */
-export function spread(addresses: readonly Address[], least: number): Place[] {
+export function spread(route: Route, least: number): Place[] {
+  const addresses = route.addresses.queue;
   return Array.from({ length: addresses.length && Math.max(least, addresses.length) }, (_, place) => {
     const [address, copy] = [addresses[place % addresses.length]!, Math.floor(place / addresses.length)];
     return { address, copy, key: `${address} ${copy}` };
-  });
+  }).filter(({ address, copy }) => copy < WAYS_TO_THE_SPARED || !route.spares(address));
 }

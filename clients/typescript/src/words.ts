@@ -54,7 +54,7 @@ export class Words {
   tell(ageMs: number): void {
     const isDue = ageMs >= WORTH_TELLING_MS && !this.#route.identity.conflict;
     const rounds = isDue ? Math.floor(Math.min(ageMs, FRESH_MS) / WORTH_TELLING_MS) : 0;
-    const places = spread(this.#route.addresses.queue, LEAST_WAYS);
+    const places = spread(this.#route, LEAST_WAYS);
     const due = places.slice(0, rounds * LISTENERS);
     for (const [key, each] of this.#listeners) {
       const copy = places.find((place) => place.key === key)?.copy;

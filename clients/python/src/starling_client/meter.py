@@ -1,6 +1,6 @@
 """Tells what aiohttp does not: when a request has its connection, and how many bytes of a WebSocket have come."""
 import asyncio
-from typing import Any
+from typing import Any, Callable
 
 import aiohttp
 
@@ -8,13 +8,15 @@ import aiohttp
 class Meter:
     """Give its `tracing` to a session. A request's `trace_request_ctx` may have a function `on_connected`."""
 
-    def __init__(self) -> None:
+    def __init__(self, on_connected: Callable[[], None]) -> None:
         self.bytes = 0
+        self._on_any_connected = on_connected
         self.tracing = aiohttp.TraceConfig()
         self.tracing.on_connection_create_end.append(self._on_connected)
         self.tracing.on_request_end.append(self._on_reply)
 
     async def _on_connected(self, _: object, context: Any, __: object) -> None:
+        self._on_any_connected()
         if context.trace_request_ctx:
             context.trace_request_ctx["on_connected"]()
 

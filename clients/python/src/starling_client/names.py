@@ -69,12 +69,12 @@ class Names:
         task.add_done_callback(self._rounds.discard)
 
     def _next_way(self) -> Way | None:
-        places = spread(self._route.addresses.queue, MOST_OPEN_ROUNDS)
+        places = spread(self._route, MOST_OPEN_ROUNDS)
         for gone in [place for place, way in self._ways.items() if place not in places and not way.is_busy]:
             self._start(self._ways.pop(gone).close())
-        for _ in places:
-            self._turn += 1
-            place = places[self._turn % len(places)]
+        self._turn += 1
+        first = self._turn % max(1, len(self._route.addresses.queue))  # A copy serves only while the others cannot.
+        for place in places[first:] + places[:first]:
             if place not in self._ways:
                 self._ways[place] = Way(self._route, place[0])
             if self._ways[place].is_ready:

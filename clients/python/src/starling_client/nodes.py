@@ -57,6 +57,7 @@ class Nodes:
         self._turns = asyncio.Semaphore(MOST_OPEN_REQUESTS)
         self._windows = collections.defaultdict[str, Window](Window)  # By path, so that a load holds up no live write.
         self._answered_at = -math.inf
+        self._has_failed = False
         # Since a request was last served: the addresses that have failed one, and those that refused it, not as nodes.
         self._failed: set[Address] = set()
         self._refusers: set[Address] = set()
@@ -69,6 +70,7 @@ class Nodes:
         self._refusers.clear()
 
     def leave(self, visit: Visit) -> None:
+        self._has_failed = True
         self._failed.add(visit.address)
         self.route.leave(visit)
 
@@ -117,16 +119,23 @@ class Nodes:
         queued_at = time.monotonic()
         room = self._windows[path].room(writes) if writes else contextlib.nullcontext(Ticket({}))
         async with room as ticket, self._turns:
-            if time.monotonic() - max(queued_at, self._answered_at) > self.retry_for + attempt.silence:
-                raise Unsent(f"{', '.join(self.route.addresses.urls)}: no answer to the requests before this one")
-            content = await self._exchange(method or ("GET" if body is None else "POST"), path, body, attempt, ticket)
+            visit = attempt.visit = await self._await_visit(queued_at, attempt)
+            content = await self._exchange(
+                visit, method or ("GET" if body is None else "POST"), path, body, attempt, ticket)
             self._answered_at = time.monotonic()
             self.on_served()
             return content
 
-    async def _exchange(self, method: str, path: str, body: bytes | None, attempt: Attempt,
+    async def _await_visit(self, queued_at: float, attempt: Attempt) -> Visit:
+        while time.monotonic() - max(queued_at, self._answered_at) <= self.retry_for + attempt.silence:
+            visit = await self.route.visit()
+            if not self._has_failed or visit.has_room:
+                return visit
+            await visit.await_change()
+        raise Unsent(f"{', '.join(self.route.addresses.urls)}: no answer to the requests before this one")
+
+    async def _exchange(self, visit: Visit, method: str, path: str, body: bytes | None, attempt: Attempt,
                         ticket: Ticket) -> bytes | None:
-        visit = attempt.visit = await self.route.visit()
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         attempt.on_leaving()
         headers = identity.headers | {"Starling-Dialed": address.dialed}
@@ -157,6 +166,7 @@ class Nodes:
                 return None
         message = f"{address}: {reply.status} {content[:MOST_QUOTED_BYTES].decode(errors='replace').strip()}"
         is_final = self.is_final(address, reply.status, reply.headers)
-        if not (is_final and is_own):
+        is_only_balancer = self.route.on_failure_reply(address, reply.status, reply.headers) and len(self) == 1
+        if not (is_final and is_own) and not is_only_balancer:
             self.leave(visit)
         raise StarlingError(message) if is_final else Unanswered(message)

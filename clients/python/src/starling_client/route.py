@@ -21,6 +21,8 @@ LONG_SURVEY_SECONDS = 4.0
 SURVEY_EVERY_SECONDS = 1.0
 # A failover waits this long for DNS, and then goes on with the addresses that it has.
 LOOKUP_SECONDS = 0.05
+# A balancer that has found no node is spared further connections for so long.
+SPARED_SECONDS = 10.0
 
 
 class Route:
@@ -54,6 +56,7 @@ class Route:
         self._has_started = False
         self._failure = ""
         self._closed = False
+        self._spared_until: dict[Address, float] = {}
 
     async def visit(self) -> Visit:
         """Where the next request goes. Take its session before any other wait."""
@@ -88,6 +91,15 @@ class Route:
             self.identity.settle(self.addresses.queue)
         if self.identity.is_own(headers):
             self.clock.on_reply(headers, asked_at)
+
+    def on_failure_reply(self, address: Address, status: int, headers: Mapping[str, str]) -> bool:
+        """Returns whether a balancer gave it. That routes each request anew, so connections only add to its work."""
+        if is_balancer := status >= 500 and HEADER not in headers:
+            self._spared_until[address] = time.monotonic() + SPARED_SECONDS
+        return is_balancer
+
+    def spares(self, address: Address) -> bool:
+        return time.monotonic() < self._spared_until.get(address, -math.inf)
 
     def leave(self, visit: Visit) -> None:
         if visit is self._visit:

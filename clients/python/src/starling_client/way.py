@@ -11,6 +11,9 @@ from .addresses import Address
 from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS
 from .route import Route
 
+# One is enough for a balancer that routes each request, unless that has led to a silent node.
+WAYS_TO_THE_SPARED = 2
+
 
 class Way:
     """It has one unanswered request at most, and rests ever longer while those fail."""
@@ -28,8 +31,11 @@ class Way:
         return not self.is_busy and time.monotonic() >= self._rests_until
 
     async def post(self, path: str, body: bytes | None, seconds: float, wanted: bytes = b"") -> bool:
-        """Returns whether the answer begins as wanted. If not, it connects anew, which may lead elsewhere."""
-        self.is_busy = True
+        """Returns whether the answer begins as wanted.
+
+        If not, it connects anew, which may lead elsewhere. It keeps a balancer that has answered for itself.
+        """
+        self.is_busy, is_kept = True, False
         headers = self._route.identity.headers | self._route.clock.stamp(seconds)
         try:
             with contextlib.suppress(aiohttp.ClientError, OSError), self._visit.session() as session:
@@ -38,10 +44,12 @@ class Way:
                     if (await reply.read()).replace(b" ", b"").startswith(wanted) and reply.status == 200:
                         self._pause = PAUSE_SECONDS
                         return True
+                    is_kept = self._route.on_failure_reply(self.address, reply.status, reply.headers)
             self._rests_until = time.monotonic() + random.uniform(self._pause / 2, self._pause)
             self._pause = min(2 * self._pause, LONGEST_PAUSE_SECONDS)
-            await self._visit.close()
-            self._visit = self._route.visit_apart(self.address)
+            if not is_kept:
+                await self._visit.close()
+                self._visit = self._route.visit_apart(self.address)
             return False
         finally:
             self.is_busy = False
@@ -50,7 +58,9 @@ class Way:
         await self._visit.close()
 
 
-def spread(addresses: list[Address], least: int) -> list[tuple[Address, int]]:
+def spread(route: Route, least: int) -> list[tuple[Address, int]]:
     """Each address once, and then copies of them in turn until there are so many."""
-    places = range(max(least, len(addresses))) if addresses else ()
-    return [(addresses[place % len(addresses)], place // len(addresses)) for place in places]
+    addresses = route.addresses.queue
+    numbers = range(max(least, len(addresses))) if addresses else ()
+    places = [(addresses[number % len(addresses)], number // len(addresses)) for number in numbers]
+    return [(address, copy) for address, copy in places if copy < WAYS_TO_THE_SPARED or not route.spares(address)]

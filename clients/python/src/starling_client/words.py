@@ -59,7 +59,7 @@ class Words:
         """Call it at short intervals, until no write waits and all words are withdrawn."""
         is_due = age >= WORTH_TELLING_SECONDS and not self._route.identity.conflict
         rounds = int(min(age, FRESH_SECONDS) / WORTH_TELLING_SECONDS) if is_due else 0
-        places = spread(self._route.addresses.queue, LEAST_WAYS)
+        places = spread(self._route, LEAST_WAYS)
         due = places[:rounds * LISTENERS]
         for (address, copy), each in list(self._listeners.items()):
             if (address, copy) not in places or (copy and each.answers >= WORDS_PER_CONNECTION + copy):
