@@ -42,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * stall, so no case depends on time.
  */
 @Timeout(2 * Served.PATIENCE_SECONDS)
+@SuppressWarnings("FutureReturnValueIgnored") // Each case awaits the close itself.
 class ClosingTest {
     private static final String WRITER = "writer-0123456789";
     private static final String READER = "reader-0123456789";

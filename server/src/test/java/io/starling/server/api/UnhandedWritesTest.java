@@ -94,8 +94,7 @@ class UnhandedWritesTest {
         Path tokens = Files.writeString(folder.resolve("tokens"), "read " + READER + "\nwrite " + WRITER + "\n");
         ports.leader = held::add;
         try (var node = new Served(ports.ports(), Access.fromFile(tokens), null, 64 << 20, 100)) {
-            String head = "POST /v1/write%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sContent-Length: 0\r\n"
-                    + "Connection: close\r\n\r\n";
+            String head = "POST /v1/write%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sConnection: close\r\n\r\n";
             for (String write : List.of(
                     head.formatted("", READER, ""),
                     head.formatted("", "wrong", ""),

@@ -384,7 +384,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(started));
             }
-            Exchange.Task serving = hidden.remove(request) ? Pipelining::refuse : routes.admit(started);
+            Exchange.Task serving = hidden.remove(request) ? Pipelining.refusal() : routes.admit(started);
             started.setPatient(
                     Routes.opensStream(request) || (channel.isPaced() && (pipelines || !Routes.isQuick(request))));
             started.run(serving);

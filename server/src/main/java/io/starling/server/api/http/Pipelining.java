@@ -3,6 +3,7 @@ package io.starling.server.api.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.BadInput;
+import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.intake.Connection;
 import java.util.Optional;
@@ -38,10 +39,14 @@ final class Pipelining {
         this.mostShortBytes = mostShortBytes;
     }
 
-    static void refuse() {
-        throw new BadInput("a live write may not be pipelined behind a load, a chunked or long body, writes to another"
-                + " space, or a request whose token may not write there; await that reply, or give live writes a"
-                + " connection of their own");
+    /** Stands in for what would serve such a write. */
+    static Exchange.Task refusal() {
+        return () -> {
+            throw new BadInput(
+                    "a live write may not be pipelined behind a load, a chunked or long body, writes to another"
+                            + " space, or a request whose token may not write there; await that reply, or give live writes a"
+                            + " connection of their own");
+        };
     }
 
     /** Takes each head as it is read, and returns whether it is that of such a write. */

@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open files that a node can spare for its callers: their sockets, and what their calls open. The rest are for its disk and for
@@ -34,14 +35,12 @@ public final class CallerFiles {
         }
     }
 
-    private static final Runnable NOTHING = () -> {};
-
     /** That of the whole process. */
     public final long limit;
 
     private final long spare;
     private final AtomicInteger used = new AtomicInteger();
-    private final AtomicReference<Runnable> onFreed = new AtomicReference<>(NOTHING);
+    private final AtomicReference<@Nullable Runnable> onFreed = new AtomicReference<>();
 
     public CallerFiles(long limit) {
         this.limit = limit;
@@ -73,14 +72,21 @@ public final class CallerFiles {
 
     public void give() {
         used.decrementAndGet();
-        onFreed.getAndSet(NOTHING).run();
+        wake();
     }
 
     /** Runs one task, once, when a newcomer may find a file. */
     void whenFree(Runnable task) {
         onFreed.set(task);
         if (used.get() < most(Use.NEWCOMER)) {
-            onFreed.getAndSet(NOTHING).run();
+            wake();
+        }
+    }
+
+    private void wake() {
+        Runnable task = onFreed.getAndSet(null);
+        if (task != null) {
+            task.run();
         }
     }
 
