@@ -2,13 +2,17 @@ package io.starling.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import io.starling.api.v1.RecoverRequest;
+import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.AdminPort.Duty;
@@ -28,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +189,18 @@ class ClosingTest {
 
             awaitRow("after the call's end");
         }
+    }
+
+    /** gRPC resets the open calls after it has closed. If that left, their callers would not try again. */
+    @Test
+    void nothingLeavesOnceTheCloseHasBegun() throws Exception {
+        node = new Served(near.ports());
+        nodes.add(node);
+        Future<?> call = StarlingGrpc.newFutureStub(node.grpc()).recover(RecoverRequest.getDefaultInstance());
+        near.recoveries.take();
+        node.stop().get();
+
+        assertThat(Status.fromThrowable(catchThrowable(call::get)).getCode()).isEqualTo(Status.Code.UNAVAILABLE);
     }
 
     private void start(boolean secure, boolean standsBy) throws Exception {

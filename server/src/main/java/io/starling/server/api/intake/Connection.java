@@ -11,6 +11,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.starling.server.net.Networks;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -341,8 +342,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return count;
     }
 
-    /** Reads from now on, whoever had stopped that. */
+    /** Reads from now on, whoever had stopped that, and no longer wakes for room to write. */
     void readOn() {
+        clearOpWrite();
+        blocked = false;
         config().setAutoRead(true);
         setReading(true);
         read();
@@ -399,6 +402,13 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     @Override
     protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
+        if (closing.hasBegun()) {
+            // As on a closed socket. gRPC counts on that: it resets its calls afterwards, which callers would not
+            // retry.
+            var closed = new ClosedChannelException();
+            while (unsent.remove(closed)) {}
+            return;
+        }
         pace.setAwaitsHandshake(false);
         try {
             super.doWrite(unsent);
