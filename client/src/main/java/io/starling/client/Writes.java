@@ -8,6 +8,7 @@ import io.starling.api.v1.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** Short ways to make a write. */
 public final class Writes {
@@ -73,14 +74,14 @@ public final class Writes {
 
     /**
      * A claim that belongs to a holder, such as a ride, and that goes by itself after this time unless it is renewed.
-     * The holder is its key too, so it is one attempt: to try the same object again, name another holder.
+     * Each one that is made here has a new key. So after an unknown outcome, write the same one again.
      */
     public static Write hold(String id, String mark, Filter.Builder condition, String holder, Duration ttl) {
         var claim = Mark.newBuilder()
                 .addAdd(mark)
                 .setCondition(condition)
                 .setHolder(holder)
-                .setKey(holder);
+                .setKey(UUID.randomUUID().toString());
         return expiring(mark(id, claim), ttl);
     }
 

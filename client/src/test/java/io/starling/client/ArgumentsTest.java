@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a caller may do once a call has returned. */
@@ -30,5 +31,14 @@ class ArgumentsTest extends TwoGateways {
         time.advance(300);
 
         assertThat(answer).isNotDone();
+    }
+
+    @Test
+    void aHolderMayClaimAgainWithoutGettingItsFirstOutcome() {
+        assertThat(Stream.generate(() ->
+                                Writes.hold("car", "claimed", Queries.having("free"), "ride", Duration.ofSeconds(30)))
+                        .limit(2))
+                .map(claim -> claim.getMark().getKey())
+                .doesNotHaveDuplicates();
     }
 }

@@ -719,7 +719,9 @@ class VerdictTest {
     }
 
     private static Write.Builder hold(String holder) {
-        return Writes.hold("a", "claimed", Queries.having("free"), holder, Duration.ofNanos(10_000)).toBuilder();
+        var claim = Writes.hold("a", "claimed", Queries.having("free"), holder, Duration.ofNanos(10_000)).toBuilder();
+        claim.getMarkBuilder().setKey(holder);
+        return claim;
     }
 
     private static Write.Builder renew(String holder) {
