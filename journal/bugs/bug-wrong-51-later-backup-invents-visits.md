@@ -11,6 +11,8 @@ That pass now runs even if the file has invalid entries. An object with the back
 
 **Rejected.** Objects first: then the old fences meet the new places, which is as wrong. To delete changed fences meanwhile would end the visits that go on. To have the last pass meet all fences anew, as after a recovery, would let expired objects enter again.
 
+A first version lost a member that met the fence's new channel only after the last pass. That pass now also takes the objects that are behind, and `aMemberThatMeetsABackupsNewChannelOnlyAfterTheRestoreStaysAMember` has the case.
+
 **Cost.** The last pass looks up each object's fences. If a restore is interrupted and never repeated, the objects that it did not reach meet its fences only at their next write.
 A mark during the restore judges its object at the place that the cluster then has. Where a backup changes a fence's channel, an idle member that the file lacks enters anew, and loses its place in the order.
 

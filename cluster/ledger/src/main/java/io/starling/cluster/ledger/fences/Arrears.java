@@ -68,7 +68,7 @@ final class Arrears {
 
     /** It is cheap, and may err towards yes. */
     boolean mayAwaitRestore(int slot) {
-        return isNearMore(slot, Judge.STAYS, FEW_FENCES) || estimates.awaitsRestore();
+        return isBehind(slot) || isNearMore(slot, Judge.STAYS, FEW_FENCES) || estimates.awaitsRestore();
     }
 
     /** Notes that the object has to be judged as of now, unless no fence is near it. Returns whether it has. */

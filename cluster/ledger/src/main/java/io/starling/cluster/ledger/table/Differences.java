@@ -16,7 +16,7 @@ import java.util.Set;
  */
 final class Differences {
     private final Table table;
-    private final int found;
+    private final int slot;
     private final Join join;
     private final StoredObject stored;
     private final Kinship kinship;
@@ -27,13 +27,13 @@ final class Differences {
     /** Whether the backup's cluster may have had any of the object's data. */
     private final boolean related;
 
-    Differences(Table table, int found, Join join, StoredObject stored, Kinship kinship) {
+    Differences(Table table, int slot, Join join, StoredObject stored, Kinship kinship) {
         this.table = table;
-        this.found = found;
+        this.slot = slot;
         this.join = join;
         this.stored = stored;
         this.kinship = kinship;
-        from = new LabelDraft(table.labels(found)).provenance;
+        from = new LabelDraft(table.labels(slot)).provenance;
         related = kinship.mayHaveSeenOwnWrites() || kinship.mayHaveSeen(from.sources);
     }
 
@@ -54,8 +54,7 @@ final class Differences {
                         && join.markFields().byName().equals(savedFields()))) {
             return false; // The join that named it has changed what a proof would rest on.
         }
-        return found == IdIndex.ABSENT
-                || (areMarksProved(labels) && areFieldsProved(labels) && areReportsProved(labels, hasItsReport));
+        return areMarksProved(labels) && areFieldsProved(labels) && areReportsProved(labels, hasItsReport);
     }
 
     /** For a backup of a time that {@code recover} has lost. Whatever it has not replaced is later, but may not have known its claims. */
@@ -131,7 +130,7 @@ final class Differences {
     private boolean isProvedExtra(boolean own, Version version, boolean endedThere) {
         Version removal = Version.ofRemoval(stored);
         boolean mayHaveEnded =
-                endedThere || (removal.isAfter(table.versions.ofLastRemoval(found)) && !version.isAfter(removal));
+                endedThere || (removal.isAfter(table.versions.ofLastRemoval(slot)) && !version.isAfter(removal));
         return own
                 ? kinship.precedesOwnWrites() || !(mayHaveEnded || kinship.mayHaveSeenOwnWrites())
                 : !mayHaveEnded && !related;
@@ -139,7 +138,7 @@ final class Differences {
 
     /** For what the backup has set under this version. If its cluster has forgotten the removal, that is of an earlier object. */
     private boolean isProvedRemoved(Version version) {
-        return join.removal().isAfter(version) && (!related || (!table.isPresent(found) && hasLaterReport()));
+        return join.removal().isAfter(version) && (!related || (!table.isPresent(slot) && hasLaterReport()));
     }
 
     /** Versions order these, unless the backup's cluster has had them, forgotten the id, and used it again. */
@@ -149,7 +148,7 @@ final class Differences {
         }
         Version report = Version.ofReport(stored);
         boolean isLater = !hasItsReport && hasLaterReport();
-        return (hasItsReport || isLater || !(table.isPresent(found) || stored.getPlaced()))
+        return (hasItsReport || isLater || !(table.isPresent(slot) || stored.getPlaced()))
                 && (labels.tags().equals(Set.copyOf(stored.getTagsList()))
                         || (isLater && join.ofTags().isAfter(report)))
                 && (join.hasJust(FieldSet.of(stored.getFields()))
@@ -157,7 +156,7 @@ final class Differences {
     }
 
     private boolean hasLaterReport() {
-        ObjectRecord record = table.pages.record(found);
+        ObjectRecord record = table.pages.record(slot);
         return kinship.precedes(record.applied())
                 || (!record.isRestored()
                         && !kinship.mayHaveSeenOwnWrites()

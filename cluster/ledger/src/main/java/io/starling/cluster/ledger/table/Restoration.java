@@ -104,8 +104,12 @@ final class Restoration {
                             && RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.NONE)));
             boolean disputed = kinship == null
                     ? marks.disputed || (takes && outlasts)
-                    : dispute(
-                            new Differences(table, found, join, stored, kinship), standing, rank, marks.expiriesAgree);
+                    : found != IdIndex.ABSENT
+                            && dispute(
+                                    new Differences(table, found, join, stored, kinship),
+                                    standing,
+                                    rank,
+                                    marks.expiriesAgree);
             verdict = !whole ? Verdict.MARKS_LEFT_OUT : disputed ? Verdict.DISPUTED : Verdict.JOINED;
         }
         revives = !standing.isNews() && (join.shows() || (moves && (stored.getPlaced() || table.isPresent(found))));
@@ -168,7 +172,7 @@ final class Restoration {
         } else if (!differences.count(standing)) {
             return false;
         }
-        boolean disputed = !expiriesAgree || !differences.areProved(found == IdIndex.ABSENT || moves || isStored());
+        boolean disputed = !expiriesAgree || !differences.areProved(moves || isStored());
         var labels = new LabelDraft(join.labels);
         labels.provenance.disputed = disputed;
         join.labels = labels.build();

@@ -148,6 +148,22 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void aMemberThatMeetsABackupsNewChannelOnlyAfterTheRestoreStaysAMember() {
+        second.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        FenceOp.Builder moved = fences(1).get(0).toBuilder();
+        moved.getPutBuilder().setVersion(2).setChannel("other");
+        moved.getRestoreBuilder().setOwn(true).getBackupBuilder().setOrigin(7).setSnapshot(second.now() + 1);
+
+        second.take(
+                List.of(moved.build()),
+                List.of(TestTable.parse("op:FORGET forget{gone_seconds:60 restored{backup{origin:7}}}")));
+        second.write();
+
+        assertThat(second.steps.channels).containsExactly("", "", "other");
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    @Test
     void aRepeatAfterAMoveBackLeavesTheFleetsWritesAlone() {
         first.write(REPORT + 1);
         second.restore(first.backup());
