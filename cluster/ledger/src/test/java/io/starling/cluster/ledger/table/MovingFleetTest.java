@@ -88,7 +88,8 @@ class MovingFleetTest {
         }
 
         private void restore(BackedUpTable target, int index) {
-            Backup truth = target == active ? active.backup() : backups.get(idleHas = Math.max(idleHas, index));
+            idleHas = target == idle ? Math.max(idleHas, index) : idleHas;
+            Backup truth = target == active ? active.backup() : backups.get(idleHas);
             log.add("restore " + index + (target == active ? " here" : " there"));
             List<StoredObject> before = target.objects();
             target.steps.events.clear();
