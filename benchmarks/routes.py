@@ -187,7 +187,7 @@ CASES = [
     Case("PutMap", body=lambda: {"name": "m", "content": "AAAA" * (1 << 18)}),
     Case("ListMaps"),
     Case("DeleteMap", body=lambda: {"name": "m"}),
-    Case("Vouch", body=lambda: {"watermarks": [{"source": f"s{number}", "recall": True} for number in range(256)]}),
+    Case("Vouch", body=lambda: {"watermarks": [{"source": "s", "recall": True}]}),
     Case("RetireSource", body=lambda: {"source": "s"}),
     Case("Export", body=lambda: {"allSpaces": True}),
     Case("listSpaces", "GET /v1/spaces", data="spaces"),

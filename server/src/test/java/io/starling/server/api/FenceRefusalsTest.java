@@ -1,6 +1,7 @@
 package io.starling.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import com.google.common.reflect.Reflection;
 import io.grpc.Metadata;
@@ -12,8 +13,10 @@ import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.cluster.port.FencePort;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,12 +54,29 @@ class FenceRefusalsTest {
         }
     }
 
+    @Test
+    void linesThatFindNoRoomAreNotTakenAndTheReplyNamesTheLimit() throws Exception {
+        try (var served =
+                new Served(OnlyDefault.of(new ScriptedPorts(), refusing()), Access.open(), null, 64 << 10, 100)) {
+            String reply = served.post("/v1/fences", "{\"op\":\"delete\",\"fence\":\"a\",\"version\":1}\n".repeat(500))
+                    .body();
+
+            assertThat(reply.lines().toList())
+                    .hasSizeBetween(2, 200)
+                    .last(STRING)
+                    .contains("no further line was applied", "limit");
+        }
+    }
+
     @SuppressWarnings("unchecked")
     private static FencePort refusing() {
         var refusal = FenceResult.newBuilder().setOutcome(Outcome.REFUSED).build();
         return Reflection.newProxy(FencePort.class, (port, method, arguments) -> {
             ((Consumer<Object>) arguments[arguments.length - 1])
-                    .accept(method.getName().equals("change") ? List.of(refusal) : refusal);
+                    .accept(
+                            method.getName().equals("change")
+                                    ? Collections.nCopies(((List<?>) arguments[0]).size(), refusal)
+                                    : refusal);
             return port;
         });
     }

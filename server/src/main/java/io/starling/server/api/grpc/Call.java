@@ -88,6 +88,11 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Handles one message from the client, on a worker if it is large. {@link BadInput} fails the call. */
     abstract void take(T message);
 
+    /** What it will hold of a message of this size, once that is parsed, until the call ends. */
+    long keptBytes(int messageBytes) {
+        return 0;
+    }
+
     /** Gets a message that has come too late to be taken. */
     void drop(Guarded.Incoming<T> incoming) {}
 
@@ -252,6 +257,9 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     @Override
     public final void onMessage(Guarded.Incoming<T> incoming) {
         Runnable taking = () -> {
+            if (!closed && !memory.addAnswer(keptBytes(incoming.bytes()))) {
+                fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
+            }
             if (!closed) {
                 checked(() -> take(incoming.message().get()));
             } else {

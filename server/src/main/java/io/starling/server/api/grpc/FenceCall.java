@@ -73,14 +73,15 @@ final class FenceCall<T> extends SingleCall<T> {
             fail(Status.UNAVAILABLE, stopped.get());
             return;
         }
-        workers.execute(() -> scope.ports.changeFences(
+        Runnable changing = () -> scope.ports.changeFences(
                 request.getOpsList(),
                 request.getSeen(),
                 stamp,
                 results -> last(FenceResults.newBuilder()
                         .setTime(stamp.sentMs() == 0 ? 0 : scope.ports.writes().stampTime())
                         .addAllResults(results.stream().map(copies()::allowFor).toList())
-                        .build())));
+                        .build()));
+        onWorker(() -> workers.parse(request.getSerializedSize(), changing));
     }
 
     void list(ListFencesRequest request) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,7 +73,7 @@ public final class Budget {
     /** The part of those that evicted calls have yet to give back. */
     private final AtomicLong partingBytes = new AtomicLong();
 
-    private final Map<Object, Common> commons = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Common> commons = new IdentityHashMap<>();
     private final Set<Account> evictable = ConcurrentHashMap.newKeySet();
     private @Nullable Budget whole;
     private @Nullable NodeRoom room;

@@ -12,6 +12,9 @@ import java.util.function.Supplier;
 
 /** The queries of one request, of which a bad one fails alone. */
 public final class QueryBatch {
+    /** What a query and its unread answer take, however short both are. */
+    private static final int ANSWER_OVERHEAD_BYTES = 400;
+
     private final List<Entry> entries = new ArrayList<>();
     private final List<Query> valid = new ArrayList<>();
     private final QueryPort port;
@@ -55,6 +58,7 @@ public final class QueryBatch {
     }
 
     public static long heldBytes(List<Answers> answers) {
-        return answers.stream().mapToLong(Answers::heldBytes).sum();
+        return (long) ANSWER_OVERHEAD_BYTES * answers.size()
+                + answers.stream().mapToLong(Answers::heldBytes).sum();
     }
 }

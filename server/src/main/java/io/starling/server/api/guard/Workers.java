@@ -17,6 +17,9 @@ public final class Workers implements Executor, AutoCloseable {
     /** Parsing and preparing this much takes some 20 ms, and several times its size on the heap. */
     private static final int HEAVY_BYTES = 1 << 20;
 
+    /** More than this is never parsed on an event loop. */
+    private static final int LIGHT_BYTES = 64 << 10;
+
     public final Semaphore turnsForBadLines = new Semaphore(BAD_BODIES);
 
     // A request has one task at a time, so the limit on connections bounds the threads. An idle node has none.
@@ -30,12 +33,17 @@ public final class Workers implements Executor, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final Semaphore heavyTurns;
+
+    /** For the inputs in between, which should not wait behind heavy ones. */
+    private final Semaphore middleTurns;
+
     private final Semaphore answerTurns;
     private final Semaphore onlyTurn = new Semaphore(1, true);
 
     /** @param heavyAtOnce how many large inputs may be parsed at a time, and how many long answers made */
     public Workers(int heavyAtOnce) {
         heavyTurns = new Semaphore(heavyAtOnce, true);
+        middleTurns = new Semaphore(heavyAtOnce, true);
         answerTurns = new Semaphore(heavyAtOnce, true);
     }
 
@@ -46,11 +54,11 @@ public final class Workers implements Executor, AutoCloseable {
 
     /** Runs the parsing of an input on the calling worker. A large one waits its turn, which bounds cores and heap. */
     public void parse(long bytes, Runnable parsing) {
-        if (bytes < HEAVY_BYTES) {
+        if (bytes <= LIGHT_BYTES) {
             parsing.run();
             return;
         }
-        runInTurn(heavyTurns, parsing);
+        runInTurn(bytes < HEAVY_BYTES ? middleTurns : heavyTurns, parsing);
     }
 
     /** The same for an input that cost its caller little to send. All those together get one core. */

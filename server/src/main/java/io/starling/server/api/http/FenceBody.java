@@ -13,6 +13,7 @@ import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
+import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
@@ -30,8 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams {@code POST /v1/fences}: lines go to the ledger a batch at a time, and are answered in their order. */
 final class FenceBody implements Body, Lines.Taker {
-    private static final int BATCH_BYTES = 256 << 10;
-    private static final int LINE_OVERHEAD_BYTES = 128;
+    private static final int BATCH_BYTES = 1 << 20;
+
+    // What a parsed line takes on the heap: so much, and so many times its encoded size.
+    private static final int LINE_OVERHEAD_BYTES = 512;
+    private static final int PARSED_TIMES = 4;
 
     private final Exchange exchange;
     private final long seen;
@@ -54,6 +58,7 @@ final class FenceBody implements Body, Lines.Taker {
         splitter = new LineSplitter(
                 Limits.WRITE_LINE_BYTES, exchange.memory, exchange.workers, FenceReader::readAll, this);
         exchange.response.type(Response.JSON_LINES);
+        exchange.whenOver(batch::clear);
     }
 
     @Override
@@ -104,9 +109,18 @@ final class FenceBody implements Body, Lines.Taker {
 
     @Override
     public void take(Line line) {
-        batch.add(line);
-        batchBytes += LINE_OVERHEAD_BYTES
-                + (line instanceof Line.Fencing good ? good.op().getSerializedSize() : 0);
+        if (stopped != null) {
+            return;
+        }
+        int bytes = LINE_OVERHEAD_BYTES
+                + (line instanceof Line.Fencing good ? PARSED_TIMES * good.op().getSerializedSize() : 0);
+        if (exchange.memory.add(bytes) || batchBytes + bytes <= WholeBody.FREE_BYTES) {
+            batch.add(line);
+            batchBytes += bytes;
+        } else {
+            exchange.memory.give(bytes);
+            stopped = exchange.memory.refusal();
+        }
     }
 
     /** The reply begins only after the body, since many clients and proxies read nothing until they have sent all. */
@@ -114,7 +128,6 @@ final class FenceBody implements Body, Lines.Taker {
     public void lull() throws IOException {
         if (!sent && !batch.isEmpty()) {
             sent = true;
-            exchange.memory.add(batchBytes);
             List<FenceOp> ops = batch.stream()
                     .flatMap(line -> line instanceof Line.Fencing good ? Stream.of(good.op()) : Stream.empty())
                     .toList();
