@@ -40,3 +40,21 @@ With the six bugs fixed, it found three more long turns:
 
 The bound of 40 MiB is loose: such a turn still takes tens of milliseconds. What is left there is the hosts' frames, which their windows bound.
 
+`benchmarks/every-route` ran on three nodes of 512 MB that shared four cores with the callers, and at times with a build. It had 600 callers for 5 or 6 s, and not the 1,000 for 8 s that it has by default. It found [two more ways to end a node](bugs/bug-crash-58-requests-and-lists.md).
+Bodies of 16 MiB to `/v1/waiting/writes`, which were suspected, ended none: 66 callers got 8 answers and 92 refusals, and the heaps fell back.
+
+## What is left
+
+No node ended in the last run of any case. But the benchmark does not hold, and some light cases of gRPC and of spaces have never been run in it.
+
+| Calls | The bystander |
+|---|---|
+| Reads of objects, fences, forwarders and maps, lists of watches, exports, large areas | Waited under 500 ms. It was stale for a few lines beside large areas. |
+| Floods of writes, of fences or of `Ask`, the largest batches and watches, 100,000 members, the list of 4,000 spaces over HTTP | Waited for over 500 ms, or had a write end as `unknown` |
+
+How much of that is the shortage of cores was not measured. These causes are known from the code, and were not mended:
+
+- Writes, changes of fences and one-shot queries wait in one line for all spaces (K25). A body that has reached the kernel is applied after its caller has hung up, so 500 bodies of 20,000 fences keep the callers' memory full for minutes.
+- Each request that leaves the event loop starts a thread. Only parsing and long answers take turns.
+- The leader makes a status for each call.
+- A step copies the page table of a shard's visits for each different large fence that is read in it.

@@ -124,17 +124,16 @@ final class QueryGateway implements Actor {
         long arrivedNanos = env.nanos();
         // With moves, since the places in the answer must be those of its snapshot.
         Request request = plans.searches.of(query, true);
-        mailbox.post(() -> {
-            batches.makeRoomFor(plans.moreBytesFor(request, null));
-            oneShots.add(request, reply, arrivedNanos);
-        });
+        oneShots.admit(request, reply)
+                .ifPresent(chargedBytes -> mailbox.post(() -> {
+                    oneShots.room().charge(-chargedBytes);
+                    batches.makeRoomFor(plans.moreBytesFor(request, null));
+                    oneShots.add(request, reply, arrivedNanos);
+                }));
     }
 
     void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
-        long arrivedNanos = env.nanos();
-        List<Request> requests =
-                queries.stream().map(query -> plans.searches.of(query, true)).toList();
-        mailbox.post(batches.prepare(requests, reply, arrivedNanos));
+        batches.admit(queries, reply, env.nanos()).ifPresent(mailbox::post);
     }
 
     /** Any thread may use it. */

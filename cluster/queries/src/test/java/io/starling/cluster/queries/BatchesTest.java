@@ -10,6 +10,7 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,22 @@ class BatchesTest {
         rig.world.runFor(millis(500));
 
         assertThat(callers.outcomes).hasSize(5).containsOnly("answered");
+    }
+
+    @Test
+    void whatIsOverALimitIsRefusedBeforeItWaitsForTheActor() {
+        List<Query> large = Collections.nCopies(10_000, Callers.nearest(0, 1));
+        long chargedBefore = rig.world.node(Rig.GATEWAY).room().usedBytes();
+        for (int caller = 0; caller < 8; caller++) {
+            rig.gateway.queryAll(large, Reply.of(all -> {}, callers.outcomes::add));
+        }
+        for (int caller = 0; caller < 20_002; caller++) {
+            rig.gateway.query(large.get(0), Reply.of(one -> {}, callers.outcomes::add));
+        }
+
+        assertThat(callers.outcomes).hasSize(3 + 2).allMatch(reason -> reason.contains("its limit"));
+        assertThat(rig.world.node(Rig.GATEWAY).room().usedBytes() - chargedBefore)
+                .isGreaterThan(70_000L * 500);
     }
 
     /** The gateway is never without an area that waits for its first result. Only a batch refers to its reply. */

@@ -53,6 +53,10 @@ class EveryRouteTest {
     @BeforeAll
     void fill() {
         var loader = new HeavyCalls.Caller();
+        for (int space = 0; space < HeavyCalls.SPACES; space++) {
+            gateway.spaces()
+                    .put(Space.newBuilder().setName("space-" + space).build(), loader.reply(), Assertions::fail);
+        }
         gateway.spaces().put(Space.newBuilder().setName("bystander").build(), loader.reply(), Assertions::fail);
         gateway.fences()
                 .change(

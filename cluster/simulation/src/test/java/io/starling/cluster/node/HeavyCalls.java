@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 final class HeavyCalls {
     static final int CARS = 10_000;
     static final int FENCES = 3_000;
+    static final int SPACES = 1_000;
 
     /** These have no input whose size a caller chooses, or reach no actor. */
     static final List<String> LIGHT =
@@ -190,7 +191,7 @@ final class HeavyCalls {
                         (at, caller) -> at.fences().forwarders(caller.reply())),
                 new Way(
                         "listSpaces ListSpaces getSpace",
-                        300,
+                        1_000,
                         (at, caller) -> at.spaces().list(caller.reply())),
                 new Way(
                         "putSpace PutSpace",

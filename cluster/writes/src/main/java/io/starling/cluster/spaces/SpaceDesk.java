@@ -1,5 +1,6 @@
 package io.starling.cluster.spaces;
 
+import com.google.common.base.Suppliers;
 import io.starling.api.v1.SpaceList;
 import io.starling.cluster.copies.ShardMap;
 import io.starling.cluster.cuts.ReadBarrier;
@@ -12,6 +13,7 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.SpaceMessage;
 import io.starling.cluster.wire.View;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 
 /** Drives a gateway's side of the spaces, within the actor of its writes, and answers those who wait for the list. */
 public final class SpaceDesk {
@@ -105,7 +107,11 @@ public final class SpaceDesk {
         if (readers.isEmpty()) {
             return;
         }
-        readers.removeIf(this::answer);
+        Supplier<SpaceList> shared = Suppliers.memoize(() -> SpaceList.newBuilder()
+                .addAllSpaces(accounts.all().stream().map(Account::describe).toList())
+                .setVersion(version())
+                .build())::get;
+        readers.removeIf(reader -> answer(reader, shared));
         if (readers.isEmpty()) {
             deadline.cancel();
         } else {
@@ -114,14 +120,11 @@ public final class SpaceDesk {
         }
     }
 
-    private boolean answer(Reader reader) {
+    private boolean answer(Reader reader, Supplier<SpaceList> list) {
         reader.floor = reader.floor == 0 && barrier.hasPassed(reader.arrivedNanos) ? barrier.floor() : reader.floor;
         boolean overdue = env.nanos() - reader.arrivedNanos >= SpacePort.TRUST_NANOS;
         if (reader.floor != 0 && census.reached() >= reader.floor && (overdue || use.allHave(reader.version))) {
-            reader.reply.done(SpaceList.newBuilder()
-                    .addAllSpaces(accounts.all().stream().map(Account::describe).toList())
-                    .setVersion(version())
-                    .build());
+            reader.reply.done(list.get());
             return true;
         } else if (overdue) {
             reader.reply.unavailable("The ledger has not answered in time. Try again.");

@@ -1,6 +1,8 @@
 package io.starling.server.api.exchange;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
@@ -30,6 +32,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +47,12 @@ public final class Exchange implements Budget.Holder {
     public static final int LIGHT_BYTES = 64 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+    /** A message of many small fields takes so many times its encoded size. */
+    private static final int PARSED_TIMES = 8;
+
+    /** The buffer of a worker that writes an answer of several pieces. It counts until the exchange ends. */
+    private static final int LONG_ANSWER_BYTES = 2 * LineOutput.PIECE_BYTES;
+
     private static final byte[] END = new byte[0];
     private static final Task NOTHING = () -> {};
     private static final long DROP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -307,11 +316,30 @@ public final class Exchange implements Budget.Holder {
         };
     }
 
+    /** For a worker. Makes a message that may be large in its turn, counts it for as long as the response takes, and writes it. */
+    public void answerWith(Supplier<Message> making) throws IOException {
+        Message message = workers.inTurn(() -> isGone() ? Empty.getDefaultInstance() : making.get());
+        // An ordinary status is given however full the memory is, since that is when it is needed.
+        if (message.getSerializedSize() > LIGHT_BYTES
+                && !memory.shareAnswer(message, (long) PARSED_TIMES * message.getSerializedSize())) {
+            throw Refusal.unavailable(memory.refusal());
+        }
+        answer(output -> output.results().status(message));
+    }
+
+    /** Whether its caller has gone, or has had the whole response. */
+    public boolean isGone() {
+        return over.isDone();
+    }
+
     /** Writes the whole response. */
     public void answer(Use<LineOutput> writer) throws IOException {
         try (Workers.AnswerTurn turn = workers.answerTurn()) {
             LineOutput output = new LineOutput((piece, length) -> {
                 turn.end();
+                if (!response.isStarted()) {
+                    memory.add(LONG_ANSWER_BYTES);
+                }
                 response.send(piece, length);
                 if (!channel.eventLoop().inEventLoop()) {
                     turn.await();

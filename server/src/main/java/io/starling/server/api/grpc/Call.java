@@ -23,6 +23,7 @@ import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One gRPC call. Any thread may send on it; what the client has no window for waits here, and is counted. */
@@ -210,6 +211,20 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         sendWaiting();
         dropAnswer();
         memory.close();
+    }
+
+    /** Ends the call with one message that may be large. It is made and encoded on a worker, in its turn. */
+    final void answerWith(Supplier<MessageLite> making) {
+        onWorker(() -> {
+            ByteString message = workers.inTurn(
+                    () -> closed ? ByteString.EMPTY : making.get().toByteString());
+            if (message.size() <= TRANSPORT_BYTES || memory.addAnswer(message.size())) {
+                send(message);
+                finish();
+            } else {
+                fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
+            }
+        });
     }
 
     /** What the task holds stays counted until it returns, even if the call ends meanwhile. */

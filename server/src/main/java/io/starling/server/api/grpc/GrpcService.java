@@ -200,7 +200,7 @@ public final class GrpcService {
                 unary(
                         StarlingGrpc.getListSpacesMethod(),
                         Role.OPERATOR,
-                        (request, call) -> ports.spaces().list(call.reply(list -> answer(call, list)))),
+                        (request, call) -> ports.spaces().list(call.reply(list -> call.answerWith(() -> list)))),
                 unary(StarlingGrpc.getDeleteSpaceMethod(), Role.OPERATOR, this::deleteSpace),
                 method(StarlingGrpc.getPutMapMethod(), Role.ADMIN, PutMapCall::new),
                 unary(
@@ -274,7 +274,7 @@ public final class GrpcService {
 
     private static void listWatches(ListWatchesRequest request, Call<?> call) {
         int limit = WatchLists.limit(Integer.toUnsignedLong(request.getLimit()));
-        call.scope.ports.queries().listWatches(limit, call.reply(list -> answer(call, list)));
+        call.scope.ports.queries().listWatches(limit, call.reply(list -> call.answerWith(() -> list)));
     }
 
     private static void endWatch(EndWatchRequest request, Call<?> call) {
@@ -304,7 +304,7 @@ public final class GrpcService {
 
     private void status(StatusRequest unused, Call<?> call) {
         nameCluster(call::sendHeaders);
-        ports.admin().status(call.reply(status -> answer(call, call.scope.shown(status))));
+        ports.admin().status(call.reply(status -> call.answerWith(() -> call.scope.shown(status))));
     }
 
     private void recover(RecoverRequest request, Call<?> call) {

@@ -38,6 +38,7 @@ public final class Workers implements Executor, AutoCloseable {
     private final Semaphore middleTurns;
 
     private final Semaphore answerTurns;
+    private final Semaphore scrapeTurn = new Semaphore(1, true);
     private final Semaphore onlyTurn = new Semaphore(1, true);
 
     /** @param heavyAtOnce how many large inputs may be parsed at a time, and how many long answers made */
@@ -64,6 +65,11 @@ public final class Workers implements Executor, AutoCloseable {
     /** The same for an input that cost its caller little to send. All those together get one core. */
     public void parseAlone(Runnable parsing) {
         runInTurn(onlyTurn, parsing);
+    }
+
+    /** The same for writing out the metrics, which takes long with many spaces, and should hold up nothing else. */
+    public void scrape(Runnable writing) {
+        runInTurn(scrapeTurn, writing);
     }
 
     /** For the calling worker, which makes one long answer. */

@@ -36,8 +36,8 @@ final class OperatorCalls {
 
     void status(Exchange exchange) {
         ports.admin()
-                .status(exchange.reply(status -> exchange.answer(
-                        output -> output.results().status(exchange.scope().shown(status)))));
+                .status(exchange.reply(
+                        status -> exchange.answerWith(() -> exchange.scope().shown(status))));
     }
 
     void drain(Exchange exchange) {

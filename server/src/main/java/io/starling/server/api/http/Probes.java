@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 
 /** Tells balancers and monitors how this node is. */
 final class Probes {
+    /** So much is shown even while the callers' memory is full, which is when a monitor matters most. */
+    private static final int USUAL_METRICS_BYTES = 128 << 10;
+
     private final Ports ports;
     private final Supplier<String> metricsText;
 
@@ -19,9 +22,16 @@ final class Probes {
     }
 
     void metrics(Exchange exchange) {
-        exchange.response
-                .type("text/plain; version=0.0.4; charset=utf-8")
-                .end(exchange.scope().shownMetrics(metricsText.get()).getBytes(StandardCharsets.UTF_8));
+        exchange.workers.scrape(() -> {
+            if (exchange.isGone()) {
+                return;
+            }
+            byte[] text = exchange.scope().shownMetrics(metricsText.get()).getBytes(StandardCharsets.UTF_8);
+            if (text.length > USUAL_METRICS_BYTES && !exchange.memory.addAnswer(text.length)) {
+                throw Refusal.unavailable(exchange.memory.refusal());
+            }
+            exchange.response.type("text/plain; version=0.0.4; charset=utf-8").end(text);
+        });
     }
 
     void ready(Exchange exchange) {

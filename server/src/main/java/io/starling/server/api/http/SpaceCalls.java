@@ -35,7 +35,7 @@ final class SpaceCalls {
     }
 
     static void list(Exchange exchange) {
-        exchange.ports().spaces().list(exchange.reply(list -> answer(exchange, list)));
+        exchange.ports().spaces().list(exchange.reply(list -> exchange.answerWith(() -> list)));
     }
 
     private static void get(Exchange exchange, String name) {

@@ -76,8 +76,12 @@ final class AnswerParts implements Answers {
                 snapshot,
                 () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0),
                 (long) STEPS_PER_WEIGHT * search.weight());
+        // A large search must not stay for as long as its answer is unread.
+        boolean ranked = search.isNearest();
+        boolean counts = search.counts();
         return new Unread(
-                bytesOf(changes), Suppliers.memoize(() -> new AnswerParts(changes, search, snapshot, stale))::get);
+                bytesOf(changes),
+                Suppliers.memoize(() -> new AnswerParts(changes, ranked, counts, snapshot, stale))::get);
     }
 
     private record Unread(long heldBytes, Supplier<AnswerParts> parts) implements Answers {
@@ -101,18 +105,19 @@ final class AnswerParts implements Answers {
     }
 
     private static float reach(List<Piece> changes, Plan plan, Search search) {
-        var all = new AnswerParts(new ArrayList<>(changes), search, 0, Optional.empty());
+        var all = new AnswerParts(new ArrayList<>(changes), true, search.counts(), 0, Optional.empty());
         all.findMore();
         int members = all.found.size();
         return Extent.reach(plan, members, members == 0 ? 0 : (float) all.found.get(members - 1).newest.meters);
     }
 
-    private AnswerParts(List<Piece> changes, Search search, long snapshot, Optional<StaleCause> stale) {
+    private AnswerParts(
+            List<Piece> changes, boolean ranked, boolean counts, long snapshot, Optional<StaleCause> stale) {
         this.changes = changes;
-        ranked = search.isNearest();
+        this.ranked = ranked;
         var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale.isPresent());
         stale.ifPresent(answer::setStaleBecause);
-        if (search.counts()) {
+        if (counts) {
             read(changes.get(0));
             answer.setCount(reader.count());
         }

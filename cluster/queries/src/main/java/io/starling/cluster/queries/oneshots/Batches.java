@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.oneshots;
 
+import io.starling.api.v1.Query;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
@@ -52,10 +53,37 @@ public final class Batches {
         return pending.isEmpty();
     }
 
-    /** Takes at least one query, on any thread. The gateway's thread must run what it returns. */
-    public Runnable prepare(List<Request> requests, Reply<List<Answers>> reply, long arrivedNanos) {
-        Batch batch = new Batch(env, singles, requests, reply, arrivedNanos);
-        return () -> add(batch);
+    /**
+     * Takes at least one query, on the caller's thread. They are counted before they are prepared, and charged until the gateway's
+     * thread has run what it returns. If that is nothing, the batch has been refused.
+     */
+    public Optional<Runnable> admit(List<Query> asked, Reply<List<Answers>> reply, long arrivedNanos) {
+        List<Request> requests = new ArrayList<>();
+        long bytes = 0;
+        boolean tooMany = queries.addAndGet(asked.size()) > MOST_QUERIES;
+        try {
+            while (!tooMany && requests.size() < asked.size() && singles.mayWait(bytes)) {
+                requests.add(plans.searches.of(asked.get(requests.size()), true));
+                bytes += requests.get(requests.size() - 1).search().heapBytes();
+            }
+        } finally {
+            queries.addAndGet(requests.size() < asked.size() ? -asked.size() : 0);
+        }
+        if (requests.size() < asked.size()) {
+            reply.unavailable(
+                    tooMany
+                            ? "The node's batches would have over " + MOST_QUERIES
+                                    + " queries, which is its limit. Try again soon."
+                            : singles.lackOfMemory());
+            return Optional.empty();
+        }
+        long chargedBytes = bytes;
+        singles.room().charge(chargedBytes);
+        var batch = new Batch(env, singles, requests, reply, arrivedNanos);
+        return Optional.of(() -> {
+            singles.room().charge(-chargedBytes);
+            add(batch);
+        });
     }
 
     /** Only the oldest batch is hurried, so that lateness makes no more work. */
@@ -152,14 +180,8 @@ public final class Batches {
                 .sum();
         makeRoomFor(bytes);
         pending.add(batch);
-        long underWay = queries.addAndGet(batch.queries.size());
         if (refusal.isPresent()) {
             fail(batch, refusal.get());
-        } else if (underWay > MOST_QUERIES) {
-            fail(
-                    batch,
-                    "The node's batches would have over " + MOST_QUERIES
-                            + " queries, which is its limit. Try again soon.");
         } else if (!singles.room().fits(bytes)) {
             fail(batch, singles.lackOfMemory());
         } else {

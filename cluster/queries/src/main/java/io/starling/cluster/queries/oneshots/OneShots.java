@@ -2,6 +2,7 @@ package io.starling.cluster.queries.oneshots;
 
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.limits.Commons;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,16 +76,38 @@ public final class OneShots implements Audience {
         return pending.isEmpty();
     }
 
+    /**
+     * Comes on the caller's thread, so that nothing waits for the actor uncounted. Returns the bytes that it has charged until
+     * {@link #add}, which must follow, or else has refused the query.
+     */
+    public OptionalLong admit(Request request, Reply<Answers> reply) {
+        long bytes = request.search().heapBytes();
+        boolean tooMany = pendingOfNode.incrementAndGet() > MOST_PENDING;
+        if (!tooMany && mayWait(bytes)) {
+            room.charge(bytes);
+            return OptionalLong.of(bytes);
+        }
+        pendingOfNode.decrementAndGet();
+        failures.accept(1);
+        reply.unavailable(
+                tooMany
+                        ? "The node has " + MOST_PENDING + " queries under way, which is its limit. Try again soon."
+                        : lackOfMemory());
+        return OptionalLong.empty();
+    }
+
+    /** Whether so much may wait for the actor. That may end a large batch for a small call. */
+    boolean mayWait(long bytes) {
+        return bytes <= QueryRoom.LARGE_BYTES || room.fits(bytes);
+    }
+
     public void add(Request request, Reply<Answers> reply, long arrivedNanos) {
         OneShot shot = new OneShot(this, request, reply, arrivedNanos);
         Optional<String> refusal = timeline.lease.refusal(env.nanos());
         long bytes = plans.moreBytesFor(request, null);
         pending.add(shot);
-        long underWay = pendingOfNode.incrementAndGet();
         if (refusal.isPresent()) {
             fail(shot, refusal.get());
-        } else if (underWay > MOST_PENDING) {
-            fail(shot, "The node has " + MOST_PENDING + " queries under way, which is its limit. Try again soon.");
         } else if (!room.fits(bytes)) {
             fail(shot, lackOfMemory());
         } else {

@@ -9,6 +9,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * gateway has asked for one it is not woken: that would cost more than most queries do. The callers bound what they bring.
  */
 public final class Mailbox {
+    /** Callers may post as fast as it is emptied. */
+    private static final int MOST_IN_A_TURN = 4_096;
+
     private final Env env;
     private final Queue<Runnable> requests = new ConcurrentLinkedQueue<>();
     private volatile boolean dueSoon;
@@ -30,10 +33,16 @@ public final class Mailbox {
         requests.add(request);
     }
 
+    /** Asks for another turn if it leaves any. */
     public void empty() {
-        for (Runnable request = requests.poll(); request != null; request = requests.poll()) {
+        for (int taken = 0; taken < MOST_IN_A_TURN; taken++) {
+            Runnable request = requests.poll();
+            if (request == null) {
+                return;
+            }
             request.run();
         }
+        env.execute(() -> {});
     }
 
     /** Says whether the gateway has asked for a cut, and so is sure to look again soon. */
