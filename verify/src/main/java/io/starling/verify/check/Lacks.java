@@ -83,10 +83,17 @@ final class Lacks {
 
     /** A mark that has a key is missing until it is settled, and so are the labels of an overtaken write, wherever the object goes. */
     private static Lack unsettled(Operation write, Lack atLeast) {
-        if (write.isKeyless() || (!write.isMark() && !write.wasRefused())) {
+        if (write.isKeyless()) {
             return atLeast;
+        } else if (write.wasRefused()) {
+            return new Lack(Long.MAX_VALUE, snapshot -> true);
         }
-        return new Lack(write.wasRefused() ? Long.MAX_VALUE : write.settledAt(), snapshot -> true);
+        long settled = write.isMark()
+                ? write.settledAt()
+                : Math.max(
+                        atLeast.before(),
+                        write.overtaken().map(Operation.Attempt::snapshot).orElse(0L));
+        return new Lack(settled, snapshot -> true);
     }
 
     private static long before(Operation write, Times times) {

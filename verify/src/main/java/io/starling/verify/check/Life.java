@@ -102,8 +102,7 @@ final class Life {
     void replay(Times times) {
         List<Operation> operations = new ArrayList<>(reports.values());
         operations.addAll(marks.values());
-        operations.sort(Comparator.<Operation>comparingLong(operation -> operation.first.sent())
-                .thenComparingInt(operation -> operation.index));
+        operations.sort(Comparator.comparingLong(Operation::turnMicros).thenComparingInt(operation -> operation.index));
         var acknowledged = new TreeMap<Long, Version>(Map.of(Long.MIN_VALUE, Version.NONE));
         for (int i = 0; i < operations.size(); ) {
             Operation operation = operations.get(i);

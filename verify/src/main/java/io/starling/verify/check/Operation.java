@@ -5,7 +5,9 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** One write, with every attempt to send it. */
 final class Operation {
@@ -77,6 +79,22 @@ final class Operation {
     /** The snapshot that applied a mark, or at which it conflicted. */
     long settledAt() {
         return attempts.stream().mapToLong(Attempt::snapshot).max().orElse(0);
+    }
+
+    /** The attempt that brought an overtaken write's labels, unless one of which little is known may have come sooner. */
+    Optional<Attempt> overtaken() {
+        boolean dated = attempts.stream()
+                .noneMatch(attempt -> attempt.holds()
+                        || attempt.outcome == Outcome.UNKNOWN
+                        || attempt.event.source().equals(Event.CLIENT));
+        return attempts.stream()
+                .filter(attempt -> dated && attempt.outcome == Outcome.SUPERSEDED)
+                .min(Comparator.comparingLong(Attempt::snapshot));
+    }
+
+    /** When it takes its turn among its object's writes. An overtaken one may have been refused before. */
+    long turnMicros() {
+        return overtaken().map(Attempt::event).orElse(first).sent();
     }
 
     long count(Outcome outcome) {

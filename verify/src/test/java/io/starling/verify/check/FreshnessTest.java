@@ -15,10 +15,12 @@ import io.starling.client.Writes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two free cars stand on the equator, a at longitude 1 and b at 5. Then writes fail, and 600 ms later a result is fresh. */
 class FreshnessTest {
@@ -144,6 +146,22 @@ class FreshnessTest {
         Script script = twoCars(6).refused(report("c", 1, 170), "busy").sleep(600);
 
         assertThat(violations(script.query(circle(2), 20, A))).containsOnlyKeys(TRIED_UNMARKED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 600})
+    void overtakenTagsAreLateUntilTheirRetry(int ms) {
+        Write.Builder busy = report("a", 2, 1).setTags(Writes.tags("busy"));
+        Script script = twoCars(7)
+                .refused(busy, "busy")
+                .refused(report("a", 3, 1), "busy")
+                .write(Writes.update("a", 4, 1, 0), APPLIED, 30)
+                .superseded(busy, 0, 4, 40)
+                .sleep(ms)
+                .count(circle(2).setFilter(Queries.having("free")), 45, 0)
+                .superseded(report("a", 3, 1), 0, 4, 50);
+
+        assertThat(violations(script).keySet()).isEqualTo(ms > 500 ? Set.of(TRIED_UNMARKED) : Set.of());
     }
 
     @Test

@@ -36,24 +36,27 @@ public final class Lacks {
 
     private static boolean lacksReport(Table table, int found, Row row, byte[] bytes) {
         boolean moves = ReportEffects.isNewer(table, found, row);
-        boolean retags = isNewerThanTags(table, found, row)
-                && ReportEffects.changesTags(table, table.labelsNumber(found), row, bytes);
         if ((moves && !Growth.allowsPlace(table, found, row))
                 || (moves
                         ? ReportEffects.isForgotten(table, found, row, bytes)
                         : ReportEffects.isBehindHorizon(table, row, bytes))) {
             return false;
         }
-        boolean setsFields =
-                ReportEffects.hasNewerFields(table, found, row) && ReportEffects.changesFields(table, found, row);
-        return (retags || setsFields)
-                ? ReportEffects.labelsIfRoom(table, found, row, bytes, retags, setsFields) != null
-                : moves;
+        boolean hasNewerTags = row.hasPayload && isNewerThanTags(table, found, row);
+        boolean hasNewerFields = ReportEffects.hasNewerFields(table, found, row);
+        if (!moves && !hasNewerTags && !hasNewerFields) {
+            return false;
+        }
+        // Its values say only whether it needs room. Those that equal the stored ones would still keep older ones out.
+        boolean retags = hasNewerTags && ReportEffects.changesTags(table, table.labelsNumber(found), row, bytes);
+        boolean setsFields = hasNewerFields && ReportEffects.changesFields(table, found, row);
+        return !(retags || setsFields)
+                || ReportEffects.labelsIfRoom(table, found, row, bytes, retags, setsFields) != null;
     }
 
     private static boolean lacksRemoval(Table table, int found, Row row) {
         return isNewerThanTags(table, found, row)
-                || (table.fields.reported.has(found) && Version.of(row).isAfter(table.versions.ofFields(found)))
+                || Version.of(row).isAfter(table.versions.ofFields(found))
                 || table.fields.ofMarks(found).eraseBefore(Version.of(row))
                 || (table.labels(found).hasMarks()
                         && new LabelDraft(table.labels(found))

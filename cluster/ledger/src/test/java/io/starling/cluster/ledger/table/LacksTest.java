@@ -35,6 +35,9 @@ class LacksTest {
                 CLAIM,
                 CAR + "seq:6",
                 CAR + "seq:3 tags{values:'busy'}",
+                CAR + "seq:4 tags{values:'free'}",
+                CAR + "seq:4 fields{}",
+                "id:'car' op:REMOVE seq:1",
                 "id:'car' op:REMOVE seq:3",
                 "id:'car' op:MARK mark{add:'claimed' key:'loses' condition{all:'bus'}}"
             })
@@ -48,9 +51,7 @@ class LacksTest {
     @ValueSource(
             strings = {
                 CAR + "seq:4",
-                CAR + "seq:4 tags{values:'free'}",
                 CAR + "seq:1 tags{values:'busy'}",
-                "id:'car' op:REMOVE seq:1",
                 "id:'car' op:REMOVE seq:5",
                 "id:'car' op:MARK ttl_seconds:9 mark{holder:'ride' renew:true}"
             })
@@ -87,6 +88,16 @@ class LacksTest {
     void aLateWriteIsMissingIfItWouldChangeOnlyFields(String write) {
         table.write(CAR + "seq:6 fields{values{key:'a' value:1}}", CAR + "seq:8 tags{values:'free'}");
         aWriteIsMissingUntilItHasHadItsOutcome(write);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {CAR + "seq:7 tags{values:'free'} fields{}", "id:'car' op:REMOVE seq:7"})
+    void norDoesAnOlderWriteMakeOneMissingAgain(String write) {
+        table.write(CAR + "seq:8 tags{values:'free'}");
+        boolean before = isMissing(write);
+        table.write(CAR + "seq:6 fields{values{key:'a' value:1}}");
+
+        assertThat(List.of(before, isMissing(write))).containsOnly(true);
     }
 
     @Test
