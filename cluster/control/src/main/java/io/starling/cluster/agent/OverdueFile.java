@@ -18,8 +18,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Keeps the spaces with overdue writes that no leader has heard of, since a restart would leave no other trace of those. The file's
- * first line is when they lapse, in seconds of the machine's uptime, or else by the wall clock. A process that stops cleanly
- * leaves all its tickets there, and says so in a last line.
+ * first line is when they lapse, in seconds of the machine's uptime, or else by the wall clock. That may jump, so without
+ * an uptime they count for a whole lapse from the next start. A process that stops cleanly leaves all its tickets there, and says so
+ * in a last line.
  */
 final class OverdueFile {
     private static final long SECOND_MICROS = 1_000_000;
@@ -43,7 +44,9 @@ final class OverdueFile {
                 : env::wallMicros;
         List<String> lines = file.names();
         long leftMicros = lines.isEmpty() ? 0 : Long.parseLong(lines.get(0)) * SECOND_MICROS - clockMicros.getAsLong();
-        if (uptime.isPresent() && leftMicros > LAPSE_MICROS + SECOND_MICROS) {
+        if (uptime.isEmpty()) {
+            leftMicros = LAPSE_MICROS;
+        } else if (leftMicros > LAPSE_MICROS + SECOND_MICROS) {
             leftMicros = LAPSE_MICROS - uptime.get().micros(); // The writes were tried before the machine rebooted.
         }
         long predecessor = 0;

@@ -100,6 +100,20 @@ class RemadeSpaceTest extends ThreeNodes {
     }
 
     @Test
+    void aFailedWriteOfTheFormerSpaceIsNotPassedWithTheListOfTheNext() {
+        fail("new", 13);
+        world.runFor(millis(500));
+        // The ledger would write it off while there is no such space.
+        world.network().tap((from, to, message) -> message.hasSieve() ? null : message);
+        remake();
+        Watcher watcher = watch("a", 0);
+        fail("far", 139);
+        world.runFor(millis(1000));
+
+        assertThat(watcher.last().getProgress().getStale()).isTrue();
+    }
+
+    @Test
     void aWatchThatHoldsTheFormerSpacesResultBeginsAnew() {
         Watcher old = watch("c", 0);
         keepTheListFromC();
@@ -285,6 +299,13 @@ class RemadeSpaceTest extends ThreeNodes {
                 .setLat(52)
                 .setMeters(9);
         return put.build();
+    }
+
+    private void fail(String id, double lon) {
+        var request = WriteRequest.newBuilder();
+        request.addWritesBuilder().setId(id).setSeq(1).setLon(lon).setLat(52);
+        var port = in("c", FLEET).writes();
+        port.write(Writes.of(request.build()), new Arrival(port.nanos(), Arrival.Kind.OVERDUE), reply -> {});
     }
 
     private void remake() {

@@ -44,9 +44,12 @@ class RestartsTest {
         assertStaleUntilTheLapse(4000);
     }
 
-    @Test
-    void whenAllNodesStopCleanlyAndTheirClocksJumpAhead() {
-        restartTheVictimWithUptime();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whenAllNodesStopCleanlyAndTheirClocksJumpAhead(boolean hasUptime) {
+        if (hasUptime) {
+            restartTheVictimWithUptime();
+        }
         drainAll();
         crashAllAroundARefusal(1000);
         senders.all.forEach(node -> senders.world.node(node).jumpClock(HOUR_MICROS));

@@ -174,7 +174,9 @@ public final class LateWrites {
                 .filter(space -> unlistableNanos(space) >= Freshness.GRACE_NANOS + Freshness.PROMISED_NANOS)
                 .collect(Collectors.toSet());
         tickets.values().removeIf(taken -> {
-            boolean leaves = taken.ticket.isClosed() || beyond.contains(taken.space);
+            boolean leaves = taken.ticket.isClosed()
+                    || beyond.contains(taken.space)
+                    || !isPresent(taken.space, taken.spaceNumber);
             if (leaves) {
                 voice.book.giveBack(taken.ticket);
                 taken.writes.values().forEach(this::leave);
@@ -241,10 +243,7 @@ public final class LateWrites {
                 .map(each -> new LateWrite(++numbered, space, each))
                 .toList();
         int number = writes.get(0).space;
-        if (!writes.stream().allMatch(write -> write.isPlain)
-                || accounts.named(space)
-                        .filter(account -> account.number == number)
-                        .isEmpty()) {
+        if (!writes.stream().allMatch(write -> write.isPlain) || !isPresent(space, number)) {
             return;
         }
         Map<Integer, LateWrite> byIndex = new TreeMap<>();
@@ -260,6 +259,11 @@ public final class LateWrites {
         var taken = new Taken(missing.get(0).ticket(), space, number, byIndex);
         tickets.put(taken.ticket, taken);
         unsent.add(taken);
+    }
+
+    /** If not, a retry may reach a new space of that name, for which the spots say nothing. */
+    private boolean isPresent(String space, int number) {
+        return accounts.named(space).filter(account -> account.number == number).isPresent();
     }
 
     private void onFound(Question question) {
