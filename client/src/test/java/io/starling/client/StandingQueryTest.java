@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,9 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     /** While set, a write is late, which only local pongs pass. */
     private boolean writeIsLate;
+
+    /** While set, the home gateway has queries with centres, which are behind by so many pings. */
+    private OptionalInt centresTrail = OptionalInt.empty();
 
     private Runnable duringResult = () -> {};
     private Runnable duringMark = () -> {};
@@ -104,6 +108,17 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         expect("stale");
         assertThat(query.staleBecause()).contains(LATE_WRITE);
         assertThat(streamOf(spare).watches).isEmpty();
+    }
+
+    @Test
+    void aQueryWithACentreGoesByThePongForCentresAlone() {
+        centresTrail = OptionalInt.of(1);
+        pass(1000);
+        expect();
+
+        centresTrail = OptionalInt.of(100);
+        pass(500);
+        expect("stale");
     }
 
     @Test
@@ -781,6 +796,9 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                     }
                     if (writeIsLate) {
                         progress.setLocalPong(stream.pong).clearPong().setStaleBecause(LATE_WRITE);
+                    }
+                    if (gateway == home) {
+                        centresTrail.ifPresent(pings -> progress.setCenterPong(Math.max(0, stream.pong - pings)));
                     }
                     stream.send(WatchFrame.newBuilder().setProgress(progress));
                 }

@@ -23,13 +23,18 @@ final class Freshness {
      */
     record Floors(long lastingNanos, long own, long least, long usual, long warnedNanos) {
         /** For the queries of a stream with these local pongs. */
-        long with(Pongs local) {
-            return Math.min(usual, Math.max(least, local.floor(lastingNanos)));
+        long with(Pongs local, boolean hasCentres) {
+            return Math.min(usual(hasCentres), Math.max(least, local.floor(lastingNanos)));
         }
 
         /** For a query that has left its stream, whose local pongs kept it fresh until then. */
-        long withGrace(long untilNanos) {
-            return lastingNanos < untilNanos && warnedNanos < untilNanos - NANOS ? least : usual;
+        long withGrace(long untilNanos, boolean hasCentre) {
+            return lastingNanos < untilNanos && warnedNanos < untilNanos - NANOS ? least : usual(hasCentre);
+        }
+
+        /** Only a query's own stream knows how far its centre is behind its snapshot. */
+        private long usual(boolean hasCentre) {
+            return hasCentre ? Long.MAX_VALUE : usual;
         }
     }
 

@@ -215,8 +215,14 @@ final class KeptQuery extends StandingQuery {
         return isMarked()
                 || through()
                         < (shown.fed
-                                ? floors.with(registration.stream().localPongs())
-                                : floors.withGrace(graceUntilNanos));
+                                ? floors.with(
+                                        registration.stream().localPongs(),
+                                        registration.stream().hasCentres())
+                                : floors.withGrace(graceUntilNanos, hasCentre()));
+    }
+
+    boolean hasCentre() {
+        return shown.heading().hasCenter();
     }
 
     private static boolean isArea(Query query) {

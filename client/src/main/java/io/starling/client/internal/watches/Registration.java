@@ -17,6 +17,9 @@ final class Registration {
 
         Pongs localPongs();
 
+        /** Whether it has queries with {@code of}, so that only its local pongs hold. */
+        boolean hasCentres();
+
         /** What its gateway last gave as the cause of staleness. */
         @Nullable
         StaleCause staleBecause();

@@ -204,7 +204,8 @@ final class Results {
     }
 
     private void watchClockFor(KeptQuery query) {
-        frozenFrom = Math.min(frozenFrom, query.marked || query.shown.toldStale ? Long.MIN_VALUE : query.shown.exactAt);
+        boolean atEachTick = query.marked || query.shown.toldStale || query.hasCentre();
+        frozenFrom = Math.min(frozenFrom, atEachTick ? Long.MIN_VALUE : query.shown.exactAt);
     }
 
     void tell() {

@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways' lists of late writes, and which of them the cuts rest on. Whatever is missing here makes a whole space stale. */
@@ -82,7 +84,7 @@ public final class LateLists {
         sweptNanos = env.nanos();
     }
 
-    /** Null if there are none. */
+    /** Null if there are none, and no cut rests on a list of the space. */
     public @Nullable Spots spotsOf(int space) {
         return spots.isEmpty() ? null : spots.get(space);
     }
@@ -124,6 +126,7 @@ public final class LateLists {
                             .computeIfAbsent(edition.getIncarnation(), unknown -> new Need());
                     need.edition = edition;
                     need.until = Long.MAX_VALUE;
+                    spots.computeIfAbsent(edition.getSpace(), unknown -> new Spots());
                     Copy copy = copies.computeIfAbsent(edition.getIncarnation(), unknown -> new Copy(env.nanos()));
                     copy.heardNanos = env.nanos();
                     if (copy.serial < edition.getSerial()) {
@@ -174,6 +177,7 @@ public final class LateLists {
                     list.getSenders(told.getSender()),
                     saidNanos - MILLISECONDS.toNanos(told.getAgeMs()));
             Spots all = spots.computeIfAbsent(told.getSpace(), unknown -> new Spots());
+            all.onBegun(spot);
             copy.open.put(told.getKey(), new Listed(spot, all));
             (told.hasLonE7() ? batches.computeIfAbsent(all, unknown -> new ArrayList<>()) : all.anywhere).add(spot);
         }
@@ -213,11 +217,16 @@ public final class LateLists {
         });
         copies.values().stream().filter(this::isAbandoned).forEach(LateLists::clear);
         copies.values().removeIf(this::isAbandoned);
+        Set<Integer> needed = needs.values().stream()
+                .flatMap(ofSpace -> ofSpace.values().stream())
+                .map(need -> need.edition.getSpace())
+                .collect(Collectors.toSet());
         int left = 0;
-        for (var each = spots.values().iterator(); each.hasNext(); ) {
-            int own = each.next().sweep(sweptBefore);
+        for (var each = spots.entrySet().iterator(); each.hasNext(); ) {
+            Map.Entry<Integer, Spots> space = each.next();
+            int own = space.getValue().sweep(sweptBefore);
             left += own;
-            if (own == 0) {
+            if (own == 0 && !needed.contains(space.getKey())) {
                 each.remove();
             }
         }

@@ -6,6 +6,7 @@ import io.starling.model.geo.Effort;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ public final class Spots {
     private long batch;
     private long endings;
 
+    /** When the youngest was tried, of all that it has had. */
+    private OptionalLong youngestNanos = OptionalLong.empty();
+
     /** That of the newest. */
     public long batch() {
         return batch;
@@ -61,6 +65,11 @@ public final class Spots {
             }
         }
         return anywhere.stream().anyMatch(spot -> spot.triedNanos - nanos < 0);
+    }
+
+    /** Whether any spot may have been tried at this time or later. */
+    public boolean hasAnySince(long nanos) {
+        return youngestNanos.isPresent() && youngestNanos.getAsLong() - nanos >= 0;
     }
 
     /** Whether the box may hold a spot of a later batch than this. */
@@ -92,6 +101,12 @@ public final class Spots {
             merged.addAll(Arrays.asList(trees.remove(trees.size() - 1).spots));
         }
         trees.add(new SpotTree(merged, ++batch));
+    }
+
+    void onBegun(Spot spot) {
+        if (!hasAnySince(spot.triedNanos)) {
+            youngestNanos = OptionalLong.of(spot.triedNanos);
+        }
     }
 
     void onEnded() {

@@ -230,6 +230,11 @@ public final class Timeline implements Follows.Cuts {
         return !clear.isEmpty() && unlistedAgeNanos(space, clear.size() - 1, nanos) <= 0;
     }
 
+    /** The latest time of which {@link #listsWritesBefore} holds. There must have been a cut. */
+    public long listsWritesThrough(int space, long nowNanos) {
+        return nowNanos - unlistedAgeNanos(space, clear.size() - 1, nowNanos);
+    }
+
     /** Takes the time before which writes count, which is no earlier than {@link #strict} has it. */
     public Leave leave(int space, long dueNanos, long nowNanos) {
         return lists.leave(spaces.nameOf(space), space, dueNanos, nowNanos);

@@ -1,5 +1,6 @@
 package io.starling.cluster.simulation;
 
+import com.google.common.collect.Iterables;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Earshot.Knowledge;
 import io.starling.cluster.simulation.Oracle.Shown;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -85,7 +87,7 @@ final class Freshness {
         arrivals.forEach(each -> newestByArrival.put(
                 each.byNanos,
                 Math.max(each.snapshot, newestByArrival.lastEntry().getValue())));
-        for (Claim claim : claims) {
+        for (Claim claim : Iterables.concat(claims, claimsOfCentres())) {
             List<Late> arrived =
                     newestByArrival.lowerEntry(claim.arrivedByNanos).getValue() <= claim.snapshot
                             ? List.of()
@@ -95,6 +97,20 @@ final class Freshness {
                 check(Promise.TRIED, claim, arrived, lacked(claim, claim.knowledge));
             }
         }
+    }
+
+    private List<Claim> claimsOfCentres() {
+        var oracle = new Oracle(objects);
+        return claims.stream()
+                .flatMap(claim -> Objects.requireNonNullElse(claim.results, List.<Shown>of()).stream()
+                        .flatMap(result -> oracle.centreAlone(result).stream())
+                        .map(centre -> new Claim(
+                                "a centre in " + claim.what,
+                                centre.snapshot(),
+                                claim.arrivedByNanos,
+                                List.of(centre),
+                                claim.knowledge)))
+                .toList();
     }
 
     private List<Late> arrivedButLacked(Claim claim) {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,23 @@ final class Oracle {
         } else if (!centre.getAbsent()) {
             checkResult(what, result.placed(), result.snapshot, result.members, count, result.idsOnly);
         }
+    }
+
+    /**
+     * For a result whose centre trails: what it says of that object alone, at the last snapshot at which that can have been true.
+     * It is only as fresh as that.
+     */
+    Optional<Shown> centreAlone(Shown result) {
+        if (!Centres.isIn(result.query)) {
+            return Optional.empty();
+        }
+        return objects.get(Centres.idOf(result.query))
+                .between(result.snapshot - MOST_TRAIL_MICROS, result.snapshot)
+                .filter(then -> centreOf(then.getValue(), then.getKey()).equals(result.centre))
+                .map(Map.Entry::getKey)
+                .max(Long::compare)
+                .filter(trueAt -> trueAt < result.snapshot)
+                .map(trueAt -> new Shown(result.query, trueAt, List.of(), result.idsOnly, Centres.ABSENT));
     }
 
     private static Center centreOf(State state, long snapshot) {

@@ -18,6 +18,7 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Oracle.Shown;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.model.Centres;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -266,7 +267,10 @@ final class WatchSession implements QueryPort.Subscriber {
             // It speaks for the subscriber's other streams too.
             history.covers(what, snapshot, pings.get((int) next.getPong() - 1).nanos);
         }
-        long ownPong = eager ? next.getLocalPong() : next.getPong();
+        if (eager && !next.hasCenterPong() && fresh.stream().anyMatch(result -> Centres.isIn(result.query()))) {
+            throw new Violation(Promise.CONTRACT, "a progress has no pong for the queries with centres: " + next);
+        }
+        long ownPong = !eager ? next.getPong() : Math.max(next.getLocalPong(), next.getCenterPong());
         if (ownPong > 0) {
             Ping ping = pings.get((int) ownPong - 1);
             history.requireAtLeast(what, snapshot, ping.acknowledged);

@@ -11,6 +11,7 @@ import io.starling.api.v1.IdList;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Answers;
@@ -110,6 +111,55 @@ class LocalStalenessTest {
         assertThat(rider.staleDuring(1000)).contains("park").doesNotContain("home", Rider.ALL);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateWriteForAnAbsentObjectTouchesNoPlace(boolean isRemoval) {
+        queries.put("bike", ids("bike"));
+        var rider = new Rider(senders, false, queries);
+        Write write = isRemoval
+                ? Write.newBuilder().setOp(Write.Op.REMOVE).setSeq(2).build()
+                : mark(Mark.newBuilder().addDrop("claimed").setKey("release"));
+        senders.refuse(write.toBuilder().setId("bike").build());
+        assertThat(rider.staleDuring(3000)).isEmpty();
+
+        senders.apply(at("bike", 1, PARK));
+        assertThat(rider.staleDuring(1000)).contains("park", "bike").doesNotContain("shop", Rider.ALL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSubscriberWhoPingsThreeTimesASecondStaysFreshFarFromLateWrites(boolean keepsFailing) {
+        var rider = new Rider(senders, false, queries);
+        rider.pingMs = 340;
+        senders.refuse(at("car", 2, SHOP));
+        rider.staleDuring(1000);
+        for (int round = 0; round < 6; round++) {
+            if (keepsFailing) {
+                senders.refuse(at("car", 3 + round, SHOP));
+            }
+            // No pong can pass a write before that is listed, so this one fails just after a ping.
+            assertThat(rider.staleDuring(340 + (int) Math.floorMod(20 - rider.nowMs, 340L)))
+                    .isEqualTo(touchedByAMoveToTheShop);
+        }
+    }
+
+    @Test
+    void failedTagsCountThoughTheyEqualTheStoredOnes() {
+        senders.apply(tagged(2, "free"));
+        var rider = new Rider(senders, false, queries);
+        senders.refuse(tagged(3, "busy"));
+        senders.refuse(tagged(4, "free"));
+        senders.apply(at("car", 5, HOME));
+        rider.staleDuring(500);
+        senders.apply(tagged(3, "busy"));
+        rider.staleDuring(1000);
+        assertThat(rider.marked()).contains("home", "car");
+
+        senders.apply(tagged(4, "free"));
+        rider.staleDuring(3000);
+        assertThat(rider.marked()).isEmpty();
+    }
+
     @Test
     void aNearestQueryTurnsStaleOnceItReachesALateWrite() {
         var rider = new Rider(senders, false, queries);
@@ -193,6 +243,12 @@ class LocalStalenessTest {
 
     private static Write at(String id, long seq, double lon) {
         return Senders.report(id, seq).toBuilder().setLon(lon).build();
+    }
+
+    private static Write tagged(long seq, String tag) {
+        return at("car", seq, HOME).toBuilder()
+                .setTags(Tags.newBuilder().addValues(tag))
+                .build();
     }
 
     private static Query.Builder circle(double lon) {

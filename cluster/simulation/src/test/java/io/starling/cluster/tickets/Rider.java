@@ -16,13 +16,22 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
 
 /** A subscriber at the bystander who pings, and notes which of its queries it has seen stale. */
 final class Rider implements QueryPort.Subscriber {
     static final String ALL = "all";
-    private static final int PING_MS = 100;
+    private static final int START_MS = 100;
 
+    int pingMs = 100;
+
+    /** Takes each query that a progress calls fresh, with the seq of its centre. */
+    ObjLongConsumer<String> onFresh = (name, seq) -> {};
+
+    long nowMs = START_MS;
+    long pongMs;
     StaleCause cause = StaleCause.getDefaultInstance();
 
     /** The queries that have had a result which was not stale. */
@@ -34,8 +43,7 @@ final class Rider implements QueryPort.Subscriber {
     private final Map<Integer, String> names = new HashMap<>();
     private final BitSet marked = new BitSet();
     private final Set<String> stale = new TreeSet<>();
-    private long nowMs = PING_MS;
-    private long pongMs;
+    private final Map<Integer, Long> centres = new TreeMap<>();
 
     Rider(Senders senders, boolean eager, Map<String, Query.Builder> queries) {
         this.senders = senders;
@@ -53,7 +61,7 @@ final class Rider implements QueryPort.Subscriber {
         stale.clear();
         freshResults.clear();
         for (long endMs = nowMs + ms; nowMs < endMs; nowMs += Senders.STEP_MS) {
-            if (nowMs % PING_MS == 0) {
+            if (nowMs % pingMs == 0) {
                 stream.submit(WatchRequest.newBuilder()
                         .addOps(WatchOp.newBuilder().setPing(nowMs))
                         .build());
@@ -79,12 +87,26 @@ final class Rider implements QueryPort.Subscriber {
         frame.getReceiptsList().forEach(receipt -> names.put(receipt.getNumber(), receipt.getName()));
         frame.getResultsList()
                 .forEach(result -> (frame.getStale() ? stale : freshResults).add(names.get(result.getNumber())));
+        frame.getResultsList().stream()
+                .filter(result -> result.getChange().hasCenter())
+                .forEach(result -> centres.put(
+                        result.getNumber(), result.getChange().getCenter().getSeq()));
         if (frame.hasProgress()) {
             Progress progress = frame.getProgress();
             marked.and(eager ? BitSet.valueOf(progress.getBehind().toByteArray()) : new BitSet());
             progress.getExceptList().forEach(marked::set);
             stale.addAll(progress.getStale() ? Set.of(ALL) : marked());
-            pongMs = Math.max(pongMs, Math.max(progress.getPong(), progress.getLocalPong()));
+            pongMs = Math.max(
+                    pongMs,
+                    progress.hasCenterPong()
+                            ? progress.getCenterPong()
+                            : Math.max(progress.getPong(), progress.getLocalPong()));
+            BitSet behind = BitSet.valueOf(progress.getBehind().toByteArray());
+            centres.forEach((number, seq) -> {
+                if (!progress.getStale() && !marked.get(number) && !behind.get(number)) {
+                    onFresh.accept(names.get(number), seq);
+                }
+            });
             cause = progress.getStaleBecause();
         }
     }

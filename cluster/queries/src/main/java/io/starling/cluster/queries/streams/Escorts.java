@@ -28,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * Keeps standing queries with {@code of} around their centres. The gateway follows each centre at the ledger, and moves an
  * ordinary plan after it. Every reset names the centre that it is for.
  *
- * <p>A move opens a gap, for which a stream in order waits. So moves are made in turns, between which the gaps can close. A
- * query whose centre may trail too far is halted before anything is said of the snapshot at which it would.
+ * <p>A move opens a gap, for which a stream in order waits. So moves are made in turns, between which the gaps can close.
+ * Meanwhile the stream's {@link Trails} know how far each centre is behind, and judge its freshness.
  */
 final class Escorts {
     private static final long LEAST_TURN_NANOS = MILLISECONDS.toNanos(100);
     private static final long MOST_TURN_NANOS = MILLISECONDS.toNanos(200);
+
+    /** A query whose centre may be this far behind has long been stale, and is halted until it can move. */
     private static final long MOST_TRAIL_MICROS = MILLISECONDS.toMicros(450);
 
     /** At the gateway and at the ledger. */
@@ -59,8 +61,11 @@ final class Escorts {
         /** The ledger must have been heard this far, so that the first result has all earlier writes. */
         private final long floor = timeline.newest();
 
-        /** While it is doubted: the last snapshot at which the centre is known to have been true. */
-        private long trueAt;
+        /** That of the centre, while it is doubted. */
+        private Trails.@Nullable Trail trail;
+
+        /** That of the centre before it, until there is a result for this one. */
+        private Trails.@Nullable Trail formerTrail;
 
         /** The object has been as it is since this snapshot or an earlier one. */
         private long sightedBy = follows.published();
@@ -98,7 +103,31 @@ final class Escorts {
         @Override
         public void onLost() {
             if (centre != null && doubted.add(this)) {
-                trueAt = follows.published();
+                trail = query.stream.outlet.staleness.trails.begin(query.number);
+            }
+        }
+
+        /** The query has a whole result for the centre. */
+        void onLive(long snapshot) {
+            if (formerTrail != null) {
+                formerTrail.endAt(snapshot);
+                formerTrail = null;
+            }
+        }
+
+        /** Results that have the centre keep its trail, or that of an earlier one. */
+        private void leaveCentre() {
+            if (formerTrail == null) {
+                formerTrail = trail;
+                trail = null;
+            }
+            cancelTrail();
+        }
+
+        private void cancelTrail() {
+            if (trail != null) {
+                trail.cancel();
+                trail = null;
             }
         }
 
@@ -124,7 +153,7 @@ final class Escorts {
     private final ObjectLinkedOpenHashSet<Escort> running = new ObjectLinkedOpenHashSet<>();
     private final Set<Escort> halted = new LinkedHashSet<>();
 
-    /** Those that run, and whose centre has or may have moved, in the order of {@link Escort#trueAt}. */
+    /** Those that run, and whose centre has or may have moved, in the order of their trails. */
     private final ObjectLinkedOpenHashSet<Escort> doubted = new ObjectLinkedOpenHashSet<>();
 
     private final List<Escort> sighted = new ArrayList<>();
@@ -143,7 +172,7 @@ final class Escorts {
         plans.prepare(query, request);
         var escort = new Escort(query, id, ESCORT_BYTES + request.search().heapBytes());
         query.escort = escort;
-        query.stream.escorted++;
+        query.stream.outlet.staleness.trails.setEscorted(query.number, true);
         watches.room.charge(escort.bytes);
         halted.add(escort);
     }
@@ -153,7 +182,9 @@ final class Escorts {
         Escort escort = query.escort;
         if (escort != null) {
             query.escort = null;
-            query.stream.escorted--;
+            query.stream.outlet.staleness.trails.setEscorted(query.number, false);
+            escort.cancelTrail();
+            escort.onLive(0);
             watches.room.charge(-escort.bytes);
             follows.drop(escort.object, escort);
             running.remove(escort);
@@ -167,7 +198,8 @@ final class Escorts {
         while (!running.isEmpty() && snapshot - follows.published() > MOST_TRAIL_MICROS) {
             halt(running.first());
         }
-        while (!doubted.isEmpty() && snapshot - doubted.first().trueAt > MOST_TRAIL_MICROS) {
+        while (!doubted.isEmpty()
+                && snapshot - Objects.requireNonNull(doubted.first().trail).trueAt > MOST_TRAIL_MICROS) {
             halt(doubted.first());
         }
     }
@@ -205,8 +237,10 @@ final class Escorts {
     }
 
     private void halt(Escort escort) {
+        escort.onLost();
         watches.halt(escort.query);
         escort.centre = null;
+        escort.leaveCentre();
         running.remove(escort);
         doubted.remove(escort);
         halted.add(escort);
@@ -217,8 +251,11 @@ final class Escorts {
         StandingQuery query = escort.query;
         WatchStream stream = query.stream;
         Center next = Centres.of(escort.object.member());
-        if (stream.closed || next.equals(escort.centre)) {
-            return !stream.closed;
+        if (stream.closed) {
+            return false;
+        } else if (next.equals(escort.centre)) {
+            escort.cancelTrail();
+            return true;
         }
         if (escort.centre == null) {
             running.add(escort);
@@ -236,6 +273,7 @@ final class Escorts {
             stream.leftBehind.remove(query.number);
         }
         escort.centre = next; // Not before the changes for the old one have been published.
+        escort.leaveCentre();
         stream.outlet.staleness.onRecentred(query.number);
         if (next.getAbsent()) {
             long snapshot = Math.max(timeline.newest(), timeline.newestReported());

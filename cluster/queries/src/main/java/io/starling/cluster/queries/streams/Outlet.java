@@ -9,7 +9,6 @@ import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.timeline.Causes;
-import io.starling.cluster.timeline.Spot;
 import io.starling.cluster.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -66,6 +65,7 @@ final class Outlet {
             int space,
             Subscriber subscriber,
             Timeline timeline,
+            Trails trails,
             HeldResults.Spares spares,
             LateResults.Shared lateShared) {
         this.space = space;
@@ -74,7 +74,7 @@ final class Outlet {
         this.spares = spares;
         this.lateShared = lateShared;
         results = new HeldResults(spares);
-        staleness = new Staleness(timeline, space, subscriber.isShownIds());
+        staleness = new Staleness(timeline, trails, space, subscriber.isShownIds());
         pings = staleness.pings;
     }
 
@@ -225,7 +225,7 @@ final class Outlet {
             if (rest.getStale()) {
                 rest.setStaleBecause(timeline.whyStale(space, own, nowNanos));
             }
-            if (staleness.isWatching()) {
+            if (staleness.marksAny()) {
                 sendTouched(from, own, rest.getStale());
             }
             ProtoBuffer frame = from.take(own, packed);
@@ -246,16 +246,14 @@ final class Outlet {
         }
     }
 
-    /** Sends the next frame's results that spots make stale, in a frame for each cause. */
+    /** Sends the next frame's results that spots or their centres make stale, in a frame for each cause. */
     private void sendTouched(HeldResults from, long snapshot, boolean allStale) {
         Set<StaleCause> causes = new HashSet<>();
         Map<StaleCause, ProtoBuffer> frames = from.takeGroups(snapshot, packed, number -> {
-            Spot spot = staleness.onResult(number, snapshot);
-            if (spot == null || allStale) {
+            StaleCause cause = staleness.onResult(number, snapshot, causes.size() < MOST_CAUSES_WITH_IDS);
+            if (cause == null || allStale) {
                 return null;
             }
-            StaleCause cause =
-                    causes.size() < MOST_CAUSES_WITH_IDS ? staleness.causeOf(spot) : Causes.write(spot, false);
             causes.add(cause);
             return cause;
         });
@@ -282,7 +280,10 @@ final class Outlet {
             counts.merge(Causes.LATE.getCause(), lateQueries, Integer::sum);
             counts.merge(Causes.COSTLY.getCause(), costlyQueries, Integer::sum);
             int others = Math.max(0, queries - lateQueries - costlyQueries);
-            counts.merge(Causes.WRITE, Math.min(others, staleness.markedQueries()), Integer::sum);
+            int marked = Math.min(others, staleness.markedQueries());
+            int forWrites = Math.min(marked, staleness.awaitingWrites());
+            counts.merge(Causes.WRITE, forWrites, Integer::sum);
+            counts.merge(Causes.LATE.getCause(), marked - forWrites, Integer::sum);
         }
     }
 

@@ -51,6 +51,12 @@ final class Pings {
         return count == tokens.size() ? OptionalLong.empty() : OptionalLong.of(arrivedNanos.getLong(count));
     }
 
+    /** When the newest arrived that is no newer than this. */
+    OptionalLong lastBy(long nanos) {
+        int count = countBy(nanos);
+        return count == 0 ? OptionalLong.empty() : OptionalLong.of(arrivedNanos.getLong(count - 1));
+    }
+
     private int countBy(long nanos) {
         int count = 0;
         while (count < tokens.size() && nanos - arrivedNanos.getLong(count) >= 0) {

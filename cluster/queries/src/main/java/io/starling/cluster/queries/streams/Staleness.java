@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** What one stream calls stale for the writes that its snapshots lack, and which of those writes its pongs therefore pass. */
+/** What one stream calls stale for the writes that its snapshots or its centres lack, and which of those writes its pongs therefore pass. */
 final class Staleness {
     /** From this age of a listed write on, the stream keeps track of what it touches, and its pongs may pass it. */
     private static final long WATCHED_NANOS = Freshness.PROMISED_NANOS / 2;
@@ -30,6 +30,7 @@ final class Staleness {
     private static final int CAUSE_SAMPLES = 64;
 
     final Pings pings = new Pings();
+    final Trails trails;
 
     /** Its progress names a query in {@code except} only once, and its usual pong holds on all streams. */
     boolean eager;
@@ -41,16 +42,22 @@ final class Staleness {
     /** The queries of which the subscriber has had a result, as far as that is known. */
     private final BitSet shown = new BitSet(0);
 
-    /** Those that it takes to be stale for a spot. */
+    /** Those that it takes to be stale for a spot, or for their centres. */
     private final BitSet told = new BitSet(0);
 
     private @Nullable Touches touches;
     private @Nullable Leave leave;
     private long watchedNanos;
     private long newestSent;
+    private int awaitingWrites;
+
+    /** Those that have had a whole result, which may not have left yet. */
+    private BitSet answered = new BitSet(0);
+
     private OptionalLong spentNanos = OptionalLong.empty();
 
-    Staleness(Timeline timeline, int space, boolean showsIds) {
+    Staleness(Timeline timeline, Trails trails, int space, boolean showsIds) {
+        this.trails = trails;
         this.timeline = timeline;
         this.space = space;
         this.showsIds = showsIds;
@@ -72,8 +79,8 @@ final class Staleness {
         if (touches != null) {
             touches.forget(number);
             shown.clear(number);
-            told.clear(number);
         }
+        told.clear(number);
     }
 
     /** If so, the stream should leave this turn out. */
@@ -83,9 +90,37 @@ final class Staleness {
 
     /** Begins a turn of the stream. Returns whether a query has turned stale at this snapshot, so that progress is due. */
     boolean review(Reaches reaches, long snapshot, long nowNanos) {
+        answered = reaches.answered;
+        reviewSpots(reaches, snapshot, nowNanos);
+        if (!trails.isEmpty()) {
+            reviewCentres(snapshot, nowNanos);
+        }
+        if (!marksAny()) {
+            return false;
+        }
+        BitSet newly = marked(snapshot);
+        newly.or(trailing(snapshot));
+        newly.andNot(told);
+        return !newly.isEmpty() && !areAllStale(snapshot, nowNanos);
+    }
+
+    /** A centre counts as late sooner than it must if that saves the subscriber's pong, and with it all other queries. */
+    private void reviewCentres(long snapshot, long nowNanos) {
+        Leave present = leave(nowNanos);
+        OptionalLong pingNanos = pings.firstSince(nowNanos - Freshness.GRACE_NANOS);
+        if (pingNanos.isPresent()
+                && timeline.answersPingsThrough(space, snapshot, present, nowNanos) - pingNanos.getAsLong() >= 0) {
+            trails.pass(pingNanos.getAsLong());
+        }
+        trails.review(present, this::touchedAt, nowNanos);
+    }
+
+    private void reviewSpots(Reaches reaches, long snapshot, long nowNanos) {
         Spots spots = timeline.lists.spotsOf(space);
         boolean isNeeded = spots != null
-                && spots.hasAnyBefore(nowNanos - WATCHED_NANOS)
+                && (spots.hasAnyBefore(nowNanos - WATCHED_NANOS)
+                        // A write that could change no result has no spot.
+                        || timeline.lacksWritesBefore(space, timeline.newest(), nowNanos - WATCHED_NANOS))
                 && timeline.listsWritesBefore(space, nowNanos - Freshness.STALE_NANOS)
                 && (snapshot == 0 || timeline.ageNanos(snapshot, nowNanos) <= Freshness.STALE_NANOS);
         watchedNanos = isNeeded ? nowNanos : watchedNanos;
@@ -98,34 +133,35 @@ final class Staleness {
             shown.or(reaches.answered);
         }
         if (touches == null) {
-            return false;
+            return;
         }
         touches.review(nowNanos);
         if (touches.isSpent()) {
             stopWatching();
             spentNanos = OptionalLong.of(nowNanos);
-            return false;
+            return;
         }
-        leave = nextLeave(touches.from, nowNanos);
-        BitSet newly = marked(snapshot);
-        newly.andNot(told);
-        return !newly.isEmpty() && !areAllStale(snapshot, nowNanos);
+        leave = nextLeave(touches, nowNanos);
     }
 
     private void stopWatching() {
         touches = null;
         leave = null;
-        told.clear();
     }
 
-    /** A write counts sooner than it must if the subscriber's pong would otherwise get too old, since then all would be stale. */
-    private Leave nextLeave(long from, long nowNanos) {
+    /**
+     * While all spots count anyway, pongs wait for none. A younger one counts sooner than it must if the subscriber's pong would
+     * otherwise get too old, since then all would be stale.
+     */
+    private Leave nextLeave(Touches all, long nowNanos) {
+        long from = all.from;
         Leave least =
                 timeline.leave(space, leave(nowNanos).dueNanos(), nowNanos).startingAt(from);
-        long pingNanos = pings.firstSince(nowNanos - Freshness.GRACE_NANOS).orElse(least.dueNanos());
-        if (pingNanos - least.dueNanos() <= 0
-                || nowNanos - pingNanos < WATCHED_NANOS
-                || !timeline.listsWritesBefore(space, pingNanos)) {
+        long pingNanos = (all.spots.hasAnySince(least.dueNanos())
+                        ? pings.firstSince(nowNanos - Freshness.GRACE_NANOS)
+                        : pings.lastBy(timeline.listsWritesThrough(space, nowNanos)))
+                .orElse(least.dueNanos());
+        if (pingNanos - least.dueNanos() <= 0 || !timeline.listsWritesBefore(space, pingNanos)) {
             return least;
         }
         Leave sooner = timeline.leave(space, pingNanos, nowNanos).startingAt(from);
@@ -156,15 +192,21 @@ final class Staleness {
 
     /** When a frame that is fresh now may lack a late write that it has not named. A pong for it would be trusted just as long. */
     long deadlineNanos(long snapshot, long nowNanos) {
-        return timeline.answersPingsThrough(space, snapshot, leave(nowNanos), nowNanos) + Freshness.PROMISED_NANOS;
+        return trails.answersPingsThrough(snapshot, leave(nowNanos), nowNanos) + Freshness.PROMISED_NANOS;
     }
 
     private boolean wasSpentWithin(long nanos, long nowNanos) {
         return spentNanos.isPresent() && nowNanos - spentNanos.getAsLong() < nanos;
     }
 
-    boolean isWatching() {
-        return touches != null;
+    /** If not, results need not be shown to {@link #onResult}. */
+    boolean marksAny() {
+        return touches != null || trails.hasLate() || !told.isEmpty();
+    }
+
+    /** So many of the marked ones were stale for spots at the last progress. */
+    int awaitingWrites() {
+        return awaitingWrites;
     }
 
     int markedQueries() {
@@ -175,51 +217,69 @@ final class Staleness {
         newestSent = Math.max(newestSent, snapshot);
     }
 
-    /** Takes a result that leaves. Returns the spot that makes it stale, or null. */
+    /** Takes a result that leaves. Returns why it is stale by itself, or null. */
     @Nullable
-    Spot onResult(int number, long snapshot) {
+    StaleCause onResult(int number, long snapshot, boolean mayNameId) {
         shown.set(number);
         Spot spot = touches == null || leave == null ? null : touches.spotOf(number, snapshot, leave.dueNanos());
         if (spot != null && counts(snapshot)) {
-            return spot;
+            return Causes.write(spot, showsIds && mayNameId);
+        } else if (trails.isLate(number, snapshot)) {
+            return Causes.LATE;
         }
         told.clear(number);
         return null;
     }
 
-    /** The spot for which the subscriber takes the query to be stale. */
-    Optional<Spot> spotOf(int number, long snapshot) {
-        return touches == null || leave == null || !told.get(number)
-                ? Optional.empty()
-                : Optional.ofNullable(touches.spotOf(number, snapshot, leave.dueNanos()));
+    /** For an operator: why the subscriber takes the query to be stale by itself. */
+    Optional<StaleCause> causeOf(int number, long snapshot) {
+        if (!told.get(number)) {
+            return Optional.empty();
+        }
+        Spot spot = touches == null || leave == null ? null : touches.spotOf(number, snapshot, leave.dueNanos());
+        return spot != null
+                ? Optional.of(Causes.write(spot, true))
+                : Optional.of(Causes.LATE).filter(late -> trails.isLate(number, snapshot));
     }
 
-    StaleCause causeOf(Spot spot) {
-        return Causes.write(spot, showsIds);
-    }
-
-    /** Adds the pongs, and the queries that are stale for spots. It says whether all are, and has the cause of any others. */
+    /** Adds the pongs, and the queries that are stale for spots or centres. It says whether all are, and has the cause of any others. */
     void finish(Progress.Builder progress, int otherwiseStale, long nowNanos) {
         long snapshot = progress.getSnapshot();
-        long pong = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
-        progress.setPong(pong);
-        if (leave == null || progress.getStale()) {
+        trails.onSentThrough(snapshot);
+        addPongs(progress, nowNanos);
+        if (!marksAny() || progress.getStale()) {
             told.clear();
             return;
         }
         BitSet marked = marked(snapshot);
-        long passing = leave.covers(newestSent)
-                ? pings.newestBy(timeline.answersPingsThrough(space, snapshot, leave, nowNanos))
-                : 0;
-        if (eager) {
-            progress.setLocalPong(passing > pong ? passing : 0);
-        } else {
-            progress.setPong(Math.max(pong, passing));
-        }
-        if (marked.cardinality() >= Math.max(1, otherwiseStale)) {
+        BitSet trailing = trailing(snapshot);
+        trailing.andNot(marked);
+        awaitingWrites = marked.cardinality();
+        if (awaitingWrites >= Math.max(1, Math.max(otherwiseStale, trailing.cardinality()))) {
             progress.setStaleBecause(commonestCause(marked, snapshot));
+        } else if (trailing.cardinality() > otherwiseStale) {
+            progress.setStaleBecause(Causes.LATE);
         }
-        except(progress.setAwaitingWrites(marked.cardinality()), marked);
+        marked.or(trailing);
+        except(progress.setAwaitingWrites(awaitingWrites), marked);
+    }
+
+    private void addPongs(Progress.Builder progress, long nowNanos) {
+        long snapshot = progress.getSnapshot();
+        long own = pings.newestBy(trails.answersPingsThrough(snapshot, Timeline.strict(nowNanos), nowNanos));
+        if (leave != null && leave.covers(newestSent) && !progress.getStale()) {
+            own = Math.max(own, pings.newestBy(trails.answersPingsThrough(snapshot, leave, nowNanos)));
+        }
+        long usual = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
+        if (!eager) {
+            progress.setPong(own);
+            return;
+        }
+        // Its subscriber compares the usual pongs of its gateways, so those wait for no centre.
+        progress.setPong(usual).setLocalPong(own > usual ? own : 0);
+        if (!trails.isEmpty()) {
+            progress.setCenterPong(own);
+        }
     }
 
     private void except(Progress.Builder progress, BitSet marked) {
@@ -248,16 +308,25 @@ final class Staleness {
             int count = counts.addTo(spot.sender, 1) + 1;
             commonest = commonest == null || count > counts.getInt(commonest.sender) ? spot : commonest;
         }
-        return causeOf(Objects.requireNonNull(commonest));
+        return Causes.write(Objects.requireNonNull(commonest), showsIds);
     }
 
     private BitSet marked(long snapshot) {
-        if (touches == null || leave == null || !counts(snapshot)) {
-            return new BitSet(0);
-        }
-        BitSet marked = touches.at(snapshot, leave.dueNanos());
+        BitSet marked = touchedAt(snapshot);
         marked.and(shown);
         return marked;
+    }
+
+    private BitSet touchedAt(long snapshot) {
+        return touches == null || leave == null || !counts(snapshot)
+                ? new BitSet(0)
+                : touches.at(snapshot, leave.dueNanos());
+    }
+
+    private BitSet trailing(long snapshot) {
+        BitSet trailing = trails.lateAt(snapshot);
+        trailing.and(answered);
+        return trailing;
     }
 
     private boolean counts(long snapshot) {

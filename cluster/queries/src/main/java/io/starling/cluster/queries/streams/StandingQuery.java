@@ -69,6 +69,9 @@ final class StandingQuery extends Plan {
         stream.coverage.gaps.close(number, snapshot);
         stream.outlet.reaches.answered.set(number);
         stream.outlet.staleness.onReach(number);
+        if (escort != null) {
+            escort.onLive(snapshot);
+        }
     }
 
     @Override

@@ -270,7 +270,13 @@ public final class Streams {
     WatchStream open(QueryPort.Subscriber subscriber, Inbox inbox, long nowNanos) {
         WatchStream stream = new WatchStream(
                 this,
-                new Outlet(inbox.account.number, subscriber, timeline, spares, lateShared),
+                new Outlet(
+                        inbox.account.number,
+                        subscriber,
+                        timeline,
+                        new Trails(timeline, plans.follows, inbox.account.number, nowNanos),
+                        spares,
+                        lateShared),
                 inbox,
                 timeline,
                 nowNanos);

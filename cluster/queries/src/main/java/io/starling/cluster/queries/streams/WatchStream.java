@@ -55,9 +55,6 @@ final class WatchStream implements Audience {
     /** How many of its queries have had a whole result. */
     int answered;
 
-    /** How many of its queries have {@code of}. */
-    int escorted;
-
     /** It is among the streams with news. */
     boolean listed;
 
@@ -142,7 +139,7 @@ final class WatchStream implements Audience {
         } else if (outlet.isSlow() || progression.isStale(number)) {
             return Optional.of(Causes.LATE);
         }
-        return outlet.staleness.spotOf(number, snapshot).map(spot -> Causes.write(spot, true));
+        return outlet.staleness.causeOf(number, snapshot);
     }
 
     StandingQuery add(String name, Request request) {
@@ -218,7 +215,9 @@ final class WatchStream implements Audience {
         if (roads != null && roads.has(number)) {
             ChangeBuffer withCosts = roads.convert(number, snapshot, change, offset, length);
             progression.add(number, snapshot, withCosts.array(), 0, withCosts.size(), more, first);
-        } else if (escorted > 0 && ChangeReader.isReset(change, offset, length) && numbered(number).escort != null) {
+        } else if (!outlet.staleness.trails.isEmpty()
+                && ChangeReader.isReset(change, offset, length)
+                && numbered(number).escort != null) {
             ChangeBuffer headed =
                     Objects.requireNonNull(numbered(number).escort).head(snapshot, change, offset, length);
             progression.add(number, snapshot, headed.array(), 0, headed.size(), more, first);
