@@ -3,6 +3,7 @@ package io.starling.roads;
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 
 /**
  * Where the tables lie in a map's file, which is all little-endian 32-bit words. After the head come the edges, the segments,
@@ -45,6 +46,11 @@ record Layout(int edges, int segments, int turns, int slots, int listings) {
     static final int CELL_FIRST = 2;
     static final int CELL_END = 3;
     static final int CELL_WORDS = 4;
+    /**
+     * The first free slot has this for its column if today's rules made the map from an extract. Release 0.8.0 left 0 there, and does
+     * not look at it.
+     */
+    static final int RULES = 1;
     /** A cell is 91 m high. */
     static final int CELL_SHIFT = 13;
 
@@ -92,6 +98,15 @@ record Layout(int edges, int segments, int turns, int slots, int listings) {
     /** Where the search for a cell begins. */
     int homeSlot(int column, int row) {
         return HashCommon.murmurHash3(column * 0x9E3779B9 + row) & (slots - 1);
+    }
+
+    /** The word that has {@link #RULES}. */
+    int rules(IntBuffer words) {
+        int slot = 0;
+        while (slot < slots - 1 && words.get(cell(slot) + CELL_FIRST) != words.get(cell(slot) + CELL_END)) {
+            slot++;
+        }
+        return cell(slot) + CELL_COLUMN;
     }
 
     static long hashOf(ByteBuffer file) {

@@ -72,6 +72,15 @@ public final class MapBuilder {
 
     /** Throws {@link BadInput} if the map is beyond a limit. */
     public RoadMap build() {
+        return build(0);
+    }
+
+    /** The same, with the mark of today's rules for extracts. */
+    public RoadMap buildFromExtract() {
+        return build(Layout.RULES);
+    }
+
+    private RoadMap build(int rules) {
         Layout layout = layout();
         MapRules.checkSize(layout.bytes());
         ByteBuffer file = ByteBuffer.allocate((int) layout.bytes()).order(ByteOrder.LITTLE_ENDIAN);
@@ -92,6 +101,7 @@ public final class MapBuilder {
         words.put(head).put(edges.elements(), 0, edges.size()).put(segments.elements(), 0, segments.size());
         writeTurns(layout, words);
         writeCells(layout, words);
+        words.put(layout.rules(words), rules);
         file.putLong(Layout.HASH * Integer.BYTES, Layout.hashOf(file));
         return RoadMap.open(file);
     }

@@ -66,6 +66,11 @@ public final class RoadMap {
         return profile;
     }
 
+    /** Whether it lacks the mark of today's rules for extracts, as those of release 0.8.0 do. */
+    public boolean hasOldRules() {
+        return word(layout.rules(file().order(ByteOrder.LITTLE_ENDIAN).asIntBuffer())) < Layout.RULES;
+    }
+
     public int edges() {
         return layout.edges();
     }

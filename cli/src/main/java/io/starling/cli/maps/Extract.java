@@ -1,93 +1,180 @@
 package io.starling.cli.maps;
 
-import com.google.common.base.Throwables;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
-import com.graphhopper.GraphHopper;
-import com.graphhopper.GraphHopperConfig;
-import com.graphhopper.util.GHUtility;
-import com.graphhopper.util.TurnCostsConfig;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.starling.model.BadInput;
-import io.starling.roads.Profile;
-import io.starling.roads.RoadMap;
+import io.starling.model.geo.Place;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.logging.Level;
-import java.util.logging.Logger;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Has GraphHopper read an OpenStreetMap file. Its rules decide which roads are open, how fast, and which turns are banned. */
-public final class Extract {
-    /** What they say of a bad file comes as an exception too. Protobuf would warn that the reader's classes are old. */
-    private static final List<Logger> LIBRARIES = Stream.of("com.graphhopper", "com.google.protobuf")
-            .map(Logger::getLogger)
-            .toList();
+/**
+ * What an OpenStreetMap file says of roads. Its elements may come in any order, with any ids, and more than once. A way may name
+ * nodes that the file lacks.
+ */
+final class Extract {
+    /** The place of a node that the file lacks. */
+    static final long NOWHERE = Long.MIN_VALUE;
 
-    private Extract() {}
+    private static final Set<String> ROUTES = Set.of("bicycle", "mtb", "foot", "hiking");
 
-    /** Throws {@link BadInput} if the file is of no use. */
-    public static RoadMap toMap(Path file, Profile profile) throws IOException {
-        LIBRARIES.forEach(logger -> logger.setLevel(Level.OFF));
-        Path scratch = Files.createTempDirectory("starling-map");
-        try {
-            GraphHopper hopper = read(file, profile, scratch);
-            try {
-                return new Streets(hopper, profile).toMap();
-            } finally {
-                hopper.close();
+    /** What every element has. The version is 0 if the file has none, and a deleted element has no tags. */
+    record Head(long id, int version, boolean deleted, Map<String, String> tags) {
+        Head {
+            tags = deleted ? Map.of() : tags;
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Way(long id, int version, long[] nodes, Map<String, String> tags) {}
+
+    record Member(String role, boolean isWay, long id) {}
+
+    record Relation(int version, List<Member> members, Map<String, String> tags) {
+        List<Long> ids(String role, boolean ofWays) {
+            return members.stream()
+                    .filter(member -> member.isWay == ofWays && member.role.equals(role))
+                    .map(Member::id)
+                    .distinct()
+                    .toList();
+        }
+    }
+
+    private final Long2ObjectOpenHashMap<Way> ways = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<Relation> relations = new Long2ObjectOpenHashMap<>();
+    /** It has every node of the ways. */
+    private final Long2LongOpenHashMap places = new Long2LongOpenHashMap();
+
+    private final Long2IntOpenHashMap nodeVersions = new Long2IntOpenHashMap();
+    private final Long2ObjectOpenHashMap<Map<String, String>> barriers = new Long2ObjectOpenHashMap<>();
+    private final Interner<String> texts = Interners.newStrongInterner();
+    private boolean readsNodes;
+
+    private Extract() {
+        places.defaultReturnValue(NOWHERE);
+    }
+
+    /** Throws {@link BadInput} if the file is of no use. It is read twice, so that only the nodes of roads take memory. */
+    static Extract read(Path file) throws IOException {
+        var extract = new Extract();
+        ExtractFile.read(file, extract);
+        extract.readsNodes = true;
+        ExtractFile.read(file, extract);
+        if (!extract.ways.isEmpty() && extract.places.values().longStream().allMatch(place -> place == NOWHERE)) {
+            throw new BadInput(
+                    "it has roads, but none of their nodes; end a query to Overpass with `(._;>;); out body;`");
+        }
+        return extract;
+    }
+
+    /** Those that may be a road for someone. */
+    Collection<Way> ways() {
+        return ways.values();
+    }
+
+    @Nullable
+    Way way(long id) {
+        return ways.get(id);
+    }
+
+    /** Turn restrictions, and signed routes. */
+    Collection<Relation> relations() {
+        return relations.values();
+    }
+
+    long place(long node) {
+        return places.get(node);
+    }
+
+    /** The node's tags if it is a barrier, and else none. */
+    Map<String, String> barrier(long node) {
+        return barriers.getOrDefault(node, Map.of());
+    }
+
+    /** Whether this reading is for nodes. The other is for ways and relations. */
+    boolean readsNodes() {
+        return readsNodes;
+    }
+
+    boolean needsNode(long id) {
+        return readsNodes && places.containsKey(id);
+    }
+
+    /** Overpass may repeat a node without its version and its tags. */
+    void onNode(Head node, long place) {
+        int known = nodeVersions.get(node.id);
+        if (node.version > known || node.deleted) {
+            barriers.remove(node.id);
+        }
+        if (node.version >= known) {
+            nodeVersions.put(node.id, node.version);
+            if (place != NOWHERE || node.deleted) {
+                places.put(node.id, node.deleted ? NOWHERE : place);
             }
-        } finally {
-            MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+        if ((node.version >= known || node.version == 0) && node.tags.containsKey("barrier")) {
+            barriers.put(node.id, compact(node.tags));
         }
     }
 
-    static GraphHopper read(Path file, Profile profile, Path scratch) throws IOException {
-        // GraphHopper knows plain XML only by an ending in small letters.
-        Path link = Files.createSymbolicLink(
-                scratch.resolve(file.getFileName().toString().toLowerCase(Locale.ROOT)), file.toAbsolutePath());
-        var rules = new com.graphhopper.config.Profile(profile.word())
-                .setCustomModel(GHUtility.loadCustomModelFromJar(profile.word() + ".json"));
-        if (profile == Profile.CAR) {
-            rules.setTurnCostsConfig(new TurnCostsConfig(List.of("motorcar", "motor_vehicle"), profile.uTurnMs / 1000));
+    /** Some files give the places of a way's nodes with the way. Others give none. */
+    void onWay(Head way, long[] nodes, long[] ownPlaces) {
+        Way known = ways.get(way.id);
+        if (known != null && (way.version > known.version || way.deleted)) {
+            ways.remove(way.id);
         }
-        var config = new GraphHopperConfig()
-                .setProfiles(List.of(rules))
-                .putObject("datareader.file", link.toString())
-                .putObject("datareader.instructions", false)
-                .putObject("graph.location", scratch.resolve("graph.d").toString())
-                .putObject("graph.dataaccess.default_type", "RAM")
-                .putObject(
-                        "import.osm.ignored_highways",
-                        profile == Profile.CAR ? "footway,cycleway,path,pedestrian,steps" : "")
-                .putObject("graph.encoded_values", "road_class,road_environment," + valuesFor(profile));
-        try {
-            return new GraphHopper().init(config).importOrLoad();
-        } catch (RuntimeException failure) {
-            Throwable cause = Throwables.getRootCause(failure);
-            Throwables.throwIfInstanceOf(cause, OutOfMemoryError.class);
-            String words = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-            throw words.contains("must not be empty")
-                    ? noRoads(profile)
-                    : BadInput.of(
-                            "it is damaged, or no OpenStreetMap file: %s", BadInput.quote(words.replace('\n', ' ')));
+        if (!way.tags.containsKey("highway") || (known != null && way.version < known.version)) {
+            return;
+        } else if (nodes.length == 0) {
+            throw BadInput.of(
+                    "way %d names no nodes; end a query to Overpass with `(._;>;); out body;`, and not `out tags`",
+                    way.id);
+        } else if (known != null && way.version == known.version && !Arrays.equals(nodes, known.nodes)) {
+            throw BadInput.of(
+                    "it has way %d twice, with different nodes; merge extracts with `osmium merge`, and give new ways ids of their own",
+                    way.id);
+        }
+        ways.put(way.id, new Way(way.id, way.version, nodes, compact(way.tags)));
+        for (int i = 0; i < nodes.length; i++) {
+            if (places.get(nodes[i]) == NOWHERE) {
+                places.put(nodes[i], i < ownPlaces.length ? ownPlaces[i] : NOWHERE);
+            }
         }
     }
 
-    static BadInput noRoads(Profile profile) {
-        return BadInput.of("it has no road for the profile %s", profile.word());
+    void onRelation(Head relation, List<Member> members) {
+        Relation known = relations.get(relation.id);
+        if (known != null && (relation.version > known.version || relation.deleted)) {
+            relations.remove(relation.id);
+        }
+        String type = relation.tags.getOrDefault("type", "");
+        boolean counts = type.startsWith("restriction")
+                || (type.equals("route") && ROUTES.contains(relation.tags.getOrDefault("route", "")));
+        if (counts && (known == null || relation.version >= known.version)) {
+            relations.put(relation.id, new Relation(relation.version, members, compact(relation.tags)));
+        }
     }
 
-    /** Those that GraphHopper's own model of the profile reads. */
-    private static String valuesFor(Profile profile) {
-        String ofPaths = ",foot_road_access,hike_rating,mtb_rating,country";
-        return switch (profile) {
-            case CAR -> "car_access,car_average_speed";
-            case BIKE -> "bike_access,bike_average_speed,bike_priority,bike_road_access,roundabout" + ofPaths;
-            case FOOT -> "foot_access,foot_average_speed,foot_priority" + ofPaths;
-        };
+    /** Takes 1e-7 degrees. */
+    static long placeOf(long node, long lonE7, long latE7) {
+        if (lonE7 < -1_800_000_000 || lonE7 > 1_800_000_000 || latE7 < -900_000_000 || latE7 > 900_000_000) {
+            throw BadInput.of("node %d is not on the globe; lon and lat must be degrees of WGS 84", node);
+        }
+        return Place.of((int) lonE7, (int) latE7);
+    }
+
+    private Map<String, String> compact(Map<String, String> tags) {
+        Map<String, String> shared = new HashMap<>();
+        tags.forEach((key, value) -> shared.put(texts.intern(key), texts.intern(value)));
+        return Map.copyOf(shared);
     }
 }

@@ -9,10 +9,19 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.Stream;
 
 /** Gives the map of a user's file, which is an OpenStreetMap extract or a map that was built earlier. */
 public final class MapSource {
+    /** GraphHopper would warn of odd tags, and Protobuf that the classes for PBF are old. */
+    private static final List<Logger> LIBRARIES = Stream.of("com.graphhopper", "com.google.protobuf")
+            .map(Logger::getLogger)
+            .toList();
+
     private MapSource() {}
 
     /** Throws {@link BadInput} if the file is of no use. An extract is read for cars, unless a profile is given. */
@@ -30,9 +39,7 @@ public final class MapSource {
             try (InputStream in = Files.newInputStream(file)) {
                 start = in.readNBytes(16);
             }
-            return RoadMap.beginsLikeOne(start)
-                    ? built(file, profile)
-                    : Extract.toMap(file, profile.orElse(Profile.CAR));
+            return RoadMap.beginsLikeOne(start) ? built(file, profile) : extracted(file, profile.orElse(Profile.CAR));
         } catch (OutOfMemoryError full) {
             throw BadInput.of(
                     "cannot use %s: it is too large for a heap of %d MiB; cut a smaller extract, or give more with STARLING_JAVA_OPTS=-Xmx",
@@ -40,6 +47,14 @@ public final class MapSource {
         } catch (BadInput bad) {
             throw BadInput.of("cannot use %s: %s", file, bad.getMessage());
         }
+    }
+
+    private static RoadMap extracted(Path file, Profile profile) throws IOException {
+        LIBRARIES.forEach(logger -> logger.setLevel(Level.OFF));
+        Extract extract = Extract.read(file);
+        var signs = new Signs(profile, extract);
+        var streets = new Streets(extract, signs);
+        return Turns.toMap(streets, new Bans(extract, signs, streets), profile);
     }
 
     private static RoadMap built(Path file, Optional<Profile> profile) throws IOException {

@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "maps", description = "Puts, lists and deletes the road maps by which nearest queries can rank.")
 public final class MapsCommand {
-    private static final String SOURCE = "An .osm.pbf, .osm or .osm.gz file, or what `maps build` has made.";
+    private static final String SOURCE = "An .osm.pbf, .osm, .osm.gz or .osm.bz2 file, or what `maps build` has made.";
 
     static final class Traveller {
         @Option(names = "--profile", paramLabel = "car|bike|foot", description = "Who travels on it. Default: car.")
@@ -113,7 +113,8 @@ public final class MapsCommand {
         if (map.getLost()) {
             return "on no running node; put it again";
         }
-        return map.getNodesLacking() == 0 ? "ready" : "on all nodes but " + map.getNodesLacking();
+        String spread = map.getNodesLacking() == 0 ? "ready" : "on all nodes but " + map.getNodesLacking();
+        return map.getOldRules() ? spread + ", but built by old rules; put its extract again" : spread;
     }
 
     private static String size(long bytes) {

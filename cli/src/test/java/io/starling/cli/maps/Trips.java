@@ -13,6 +13,10 @@ import io.starling.roads.Tree;
 record Trips(RoadMap map, Road.By by) {
     /** Infinite if there is no way within the highest {@code max}. */
     double cost(double fromLon, double fromLat, double toLon, double toLat) {
+        return cost(fromLon, fromLat, ObjectState.NO_HEADING, toLon, toLat);
+    }
+
+    double cost(double fromLon, double fromLat, int headingE7, double toLon, double toLat) {
         var snapper = new Snapper(map);
         var metric = new Metric(
                 map,
@@ -21,7 +25,7 @@ record Trips(RoadMap map, Road.By by) {
                         .setMax(by == Road.By.SECONDS ? 1_800 : 30_000)
                         .build());
         var tree = new Tree(metric, snapper, Degrees.toE7(toLon), Degrees.toE7(toLat));
-        long snap = snapper.ofObject(Degrees.toE7(fromLon), Degrees.toE7(fromLat), 0, ObjectState.NO_HEADING);
+        long snap = snapper.ofObject(Degrees.toE7(fromLon), Degrees.toE7(fromLat), 10_000_000, headingE7);
         while (snap != Snap.NONE && tree.known() < metric.most) {
             tree.grow(1_000);
             if (tree.cost(snap) != Metric.FAR) {

@@ -124,6 +124,7 @@ final class SpaceMaps implements MapPort {
                 .setHash(RoadMap.text(file.getHash()))
                 .setProfile(file.getProfile())
                 .setBytes(file.getBytes());
+        keeper.env.maps().find(file.getHash()).ifPresent(map -> info.setOldRules(map.hasOldRules()));
         keeper.orders().getSpreadsList().stream()
                 .filter(spread -> spread.getFile().equals(file))
                 .forEach(spread -> info.setNodesLacking(spread.getLacking()).setLost(spread.getLost()));
