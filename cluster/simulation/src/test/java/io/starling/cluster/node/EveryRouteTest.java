@@ -22,7 +22,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class EveryRouteTest {
     private static final long MOST_BYTES_IN_A_TURN = 40 << 20;
     private static final long MOST_KEPT_BYTES = 8 << 20;
-    private static final int LONG_WATCHES = 50;
 
     private final Disaster cluster = new Disaster(1, 3);
     private final Ports gateway = cluster.nodes.ports("a");
@@ -67,7 +65,6 @@ class EveryRouteTest {
                 .write(
                         HeavyCalls.reports(),
                         reply -> assertThat(reply.getOutcomesList()).containsOnly(Outcome.APPLIED));
-        loader.watch(gateway, Collections.nCopies(LONG_WATCHES, HeavyCalls.longDefinition()));
         cluster.world.runFor(millis(3_000));
 
         var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -100,6 +97,11 @@ class EveryRouteTest {
     void turnsStayShortTheBystanderIsServedAndTheChargesComeBack(HeavyCalls.Way way) {
         List<Long> chargedBefore = charged();
         mostBytes.clear();
+        var watcher = new HeavyCalls.Caller();
+        if (!way.standing().isEmpty()) {
+            watcher.watch(gateway, way.standing());
+            cluster.world.runFor(millis(1_000));
+        }
         List<HeavyCalls.Caller> callers =
                 Stream.generate(HeavyCalls.Caller::new).limit(way.callers()).toList();
         callers.forEach(caller -> way.call().make(gateway, caller));
@@ -113,6 +115,7 @@ class EveryRouteTest {
         }
         assertThat(staying).as("callers with an answer or a refusal").allMatch(HeavyCalls.Caller::hasHeard);
         staying.forEach(HeavyCalls.Caller::hangUp);
+        watcher.hangUp();
         cluster.world.runFor(millis(1_000));
 
         assertThat(mostBytes)

@@ -23,6 +23,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.model.Limits;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -38,10 +39,18 @@ final class HeavyCalls {
     static final List<String> LIGHT =
             List.of("init", "drain", "Init", "Recover", "Drain", "Upgrade", "ready", "metrics");
 
+    private static final int LONG_WATCHES = 50;
     private static final Query CITY = Queries.circle(13, 52, 30_000).build();
 
-    /** @param routes their names, with spaces between */
-    record Way(String routes, int callers, Call call) {
+    /**
+     * @param routes their names, with spaces between
+     * @param standing what is watched from before the calls until after them
+     */
+    record Way(String routes, int callers, Call call, List<Query> standing) {
+        Way(String routes, int callers, Call call) {
+            this(routes, callers, call, List.of());
+        }
+
         @Override
         public String toString() {
             return routes;
@@ -164,7 +173,8 @@ final class HeavyCalls {
                 new Way(
                         "listWatches ListWatches",
                         300,
-                        (at, caller) -> at.queries().listWatches(Limits.LISTED_WATCHES, caller.reply())),
+                        (at, caller) -> at.queries().listWatches(Limits.LISTED_WATCHES, caller.reply()),
+                        Collections.nCopies(LONG_WATCHES, longDefinition())),
                 new Way(
                         "endWatch EndWatch",
                         300,
@@ -237,7 +247,7 @@ final class HeavyCalls {
                 .toList();
     }
 
-    static Query longDefinition() {
+    private static Query longDefinition() {
         return Queries.circle(3, 3, 10)
                 .addAllExclude(IntStream.range(0, Limits.EXCLUDES)
                         .mapToObj(Integer::toHexString)
