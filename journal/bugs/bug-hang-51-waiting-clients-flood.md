@@ -18,7 +18,7 @@ That alone did not end the outage. A trace showed the balancer's checks timing o
 | In place of that slow start, two handshakes at a time | 786 of 1,802 | 42 |
 | Such a balancer gets two ways for 10 s, and names keep to their first way. | 0 of 1,982 | 0 |
 
-Each is one run. In the last, writes were quick again within 10 s of the pause's start. `http-reuse always` in place of the last row also recovered, after about 20 s, but it puts callers with different tokens on one connection.
+Each is one run. In the last, writes were quick again within 10 s of the pause's start. A second run of it had 131 slow writes of 1,932 and 20 connections a second, so on three cores the margin is thin. Only Python ran. `http-reuse always` in place of the last row also recovered, after about 20 s, but it puts callers with different tokens on one connection.
 
 A way that has been replaced stays open for the second in which its node keeps the word, and withdraws that (K44). A withdrawal that fails is repeated, which shortens K43. That was not measured, and a naming that comes late still makes the client's own results stale for 500 ms.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Swapping the two steps of `tell` is shorter. But in `onStale` the query would then show a result whose changes the listener has not had. `starling watch --changes` would have printed the new snapshot without them.
 
-**Cost.** One more lock and pass over each 128 results, which touches a query only if it is marked or old. A first result that is stale is now announced before it comes, so the bench and `starling watch` had to allow for that.
+**Cost.** One more lock and pass over each 128 results, which touches a query only if it is marked or old. With scripted gateways and 30,000 queries, a result took 585 and 616 ns, against 506 and 584 in 0.8.0, in alternating runs on a busy machine. A first result that is stale is now announced before it comes, so the bench and `starling watch` had to allow for that.
 
 **Tests.** `StandingQueryTest.theMarkComesBeforeAStaleResultWhileTheQueryStillShowsTheLast` and the three after it. `aStaleFrameMarksTheResultUntilTheNextProgress` had asserted the old order.
