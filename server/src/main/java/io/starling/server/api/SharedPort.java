@@ -142,12 +142,12 @@ final class SharedPort {
         return finds ? null : Places.refusal(mostConnections);
     }
 
-    /** While files run out, each takes that of the one which has had longest to ask and be refused. */
+    /** If they are many, it takes the file of the one that has had longest to ask and be refused. */
     private void onSurplus(Connection connection) {
         Connection oldest;
         synchronized (surplusOnes) {
             surplusOnes.add(connection);
-            oldest = connection.files.allows(CallerFiles.Use.REFUSED_CALLER) ? null : surplusOnes.removeFirst();
+            oldest = surplusOnes.size() > connection.files.mostRefused() ? surplusOnes.removeFirst() : null;
         }
         connection.whenClosing(() -> {
             synchronized (surplusOnes) {

@@ -164,9 +164,11 @@ class ClosingTest {
             Connection end = node.endOf(caller);
             send(caller, query(WRITER));
             assertThat(caller.getInputStream().read()).isPositive();
-            end.close();
-            send(caller, query(WRITER).repeat(3000) + write(WRITER, ++seq));
+            caller.setSendBufferSize(1 << 20);
+            CountDownLatch release = hold(end, end::close);
+            send(caller, query(WRITER).repeat(4000) + write(WRITER, ++seq));
             caller.shutdownOutput();
+            release.countDown();
             end.closeFuture().await();
 
             // It has no row only if the machine was too slow to read so far.

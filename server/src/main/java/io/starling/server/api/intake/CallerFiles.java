@@ -25,7 +25,6 @@ public final class CallerFiles {
         SERVED_CALLER(91),
         /** For a call that has begun. */
         CALL(93),
-        REFUSED_CALLER(97),
         NEWCOMER(100);
 
         private final int percent;
@@ -57,6 +56,11 @@ public final class CallerFiles {
 
     public int most(Use use) {
         return (int) (spare * use.percent / 100);
+    }
+
+    /** How many callers may wait for their refusal. That leaves some files for those who are being accepted. */
+    public int mostRefused() {
+        return Math.max(1, (most(Use.NEWCOMER) - most(Use.CALL)) / 2);
     }
 
     /** For a use of a file that is counted already. */
