@@ -55,6 +55,7 @@ class CallerFilesTest {
     @Test
     void silentCallersMakeWayForNewcomers() throws Exception {
         Served node = start();
+        serveUntilRefused(node, "limit of");
         for (int count = 0; count < 300; count++) {
             closer.register(node.connect());
         }
@@ -69,11 +70,9 @@ class CallerFilesTest {
         Served node = start();
         Socket caller = closer.register(node.connect());
         caller.getOutputStream().write(QUERY.getBytes(UTF_8));
-        for (int count = 0; count < 50; count++) {
-            files.give();
-        }
+        files.give();
 
-        assertThat(ask(caller)).doesNotContain("limit of");
+        assertThat(firstLineOfBody(caller)).contains("limit of 200 open files");
     }
 
     @Test
@@ -103,9 +102,12 @@ class CallerFilesTest {
         return served;
     }
 
-    /** Returns the line of the reply's body. */
     private static String ask(Socket caller) throws IOException {
         caller.getOutputStream().write(QUERY.getBytes(UTF_8));
+        return firstLineOfBody(caller);
+    }
+
+    private static String firstLineOfBody(Socket caller) throws IOException {
         return new BufferedReader(new InputStreamReader(caller.getInputStream(), UTF_8))
                 .lines()
                 .filter(line -> line.startsWith("{"))
