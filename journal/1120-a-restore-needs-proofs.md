@@ -37,3 +37,4 @@ Of 400 histories without stray writes in the idle cluster, none leaves an id to 
 
 **Cost.** One mark in a shard after the move out takes the second proof from that shard, whose changed objects are then named. A release between two backups of another cluster is named too, since its holder may have claimed again there. A move back reads its target once more.
 Each mark updates an entry in a small map. A table's image has about 25 more bytes for each space that has marks.
+On one table of a busy machine, a mark took 7.0 to 7.7 µs against 6.1 to 7.4 before. To restore a new id took 30 to 31 µs against 26 to 32, and 26 once such ids skipped the comparison. Those differences are within the noise.
