@@ -36,12 +36,14 @@ With the six bugs fixed, it found three more long turns:
 |---|---|---|
 | 256 readers of events | 65 MB at a ledger, 50 MB at the gateway | Under 10 |
 | A region that takes over 50 watches with 10,000 excluded ids | 52 MB at a host | Under 10, since a start is weighed by the query's own bytes |
-| Five batches of 10,000 | 38 MB at the gateway | 29. A turn answers one large batch, and the reader's thread assembles the answers. |
+| Five batches of 10,000 | 38 MB at the gateway | 22. A turn answers one large batch, and the reader's thread assembles the answers. |
 
 The bound of 40 MiB is loose: such a turn still takes tens of milliseconds. What is left there is the hosts' frames, which their windows bound.
 
 `benchmarks/every-route` ran on three nodes of 512 MB that shared four cores with the callers, and at times with a build. It had 600 callers for 5 or 6 s, and not the 1,000 for 8 s that it has by default. It found [two more ways to end a node](bugs/bug-crash-58-requests-and-lists.md).
 Bodies of 16 MiB to `/v1/waiting/writes`, which were suspected, ended none: 66 callers got 8 answers and 92 refusals, and the heaps fell back.
+
+The cost to `rush` is not known. At a scale of 0.04, three nodes and the bench overloaded the four cores at hand with either build. In two runs each, the median freshness was 1.9 and 2.9 s with 0.8.0, and 2.5 and 1.2 s with these fixes and others. No answer was wrong.
 
 ## What is left
 

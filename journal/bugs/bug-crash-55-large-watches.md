@@ -15,7 +15,7 @@
 |---|---|---|---|
 | The accounts alone | Died in 2 of 2 | Host threads' results 69 MB, sessions' frames 63, the streams' spare buffers 44 | All but the last are charged. Idle buffers keep to a 32nd of the room at a host, and a 64th of the heap at a gateway. |
 | With those | Died in 1 of 3 | Members that a reader had yet to be told of 28 MB, late results 14 | Both are charged, as are a gateway's other buffers. A full collection now corrects the room at once. |
-| With all | Lived in 3 of 3 | | |
+| With all | Lived in 4 of 4 | | |
 
 To take the old generation's size for the truth while `HeapWatch` rests was rejected. Garbage may fill 92% of it, so healthy nodes would shed work.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each list parsed every definition whole on the thread for queries, only to abridge it. It also looked at all the space's watches in one turn.
 
-**Fix.** A definition of over 10 KiB gets its short form on the caller's thread, when the watch is made. The list is [`Sidework`](../1130-work-whose-size-a-caller-chooses.md), and all who wait for one space's list share it.
+**Fix.** A definition of over 10 KiB gets its short form on the caller's thread, when the watch is made. The list is [`Sidework`](../1130-work-whose-size-a-caller-chooses.md), and all who wait for one space's list share it. The other space now gets 129 answers beside the lists, all fresh.
 
 The same mistake was in one-shot queries with `of`, whose later tries prepared all the batch's areas on that thread. Tries of over 16 KiB now run on a thread of their own.
 
