@@ -10,6 +10,7 @@
 2. About 150 MB of buffers were in no account, and grew faster than the heap is measured.
 
 **Fix.** An account is closed by its holder, and not while a thread works on it. Until then its bytes keep newcomers out, and older calls may grow into them only up to an even share. A stream that is over drops its results at once.
+At first that also ended the very reader for whom a stalled one had just been evicted, and two older tests failed in half their runs. So parting bytes count only once there have been some for 100 ms without a break.
 
 | Round | The script | Largest uncharged holders in the heap dump | Then done |
 |---|---|---|---|

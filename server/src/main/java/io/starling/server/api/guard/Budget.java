@@ -39,6 +39,9 @@ public final class Budget {
     /** A call that was ended has this long to tell its caller why, while its bytes are needed. */
     static final long PARTING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Most let go within this. Whoever has asked for their room is not refused for so short a wait. */
+    static final long LETTING_GO_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** A call that can be ended to free its bytes. */
     public interface Holder {
         /** Since when its bytes have waited for the caller to read or to send, or {@link #NOT_WAITING}. */
@@ -78,6 +81,9 @@ public final class Budget {
     private @Nullable Budget whole;
     private @Nullable NodeRoom room;
     private volatile long searchedNanos;
+
+    /** Since when there have been parting bytes without a break. */
+    private volatile long partingSinceNanos;
 
     /** @param what completes "the limit of 10 bytes of ..." */
     public Budget(String what, long limitBytes, LongSupplier clock, Executor evictor, DoubleConsumer evictions) {
@@ -129,7 +135,15 @@ public final class Budget {
         if (whole != null) {
             whole.countParting(bytes);
         }
+        if (partingBytes.get() == 0) {
+            partingSinceNanos = clock.getAsLong();
+        }
         partingBytes.addAndGet(bytes);
+    }
+
+    /** What counts against a call that asks for more. */
+    private long takenBytes(long nowNanos) {
+        return nowNanos - partingSinceNanos < LETTING_GO_NANOS ? stayingBytes() : usedBytes.get();
     }
 
     private long stayingBytes() {
@@ -158,13 +172,13 @@ public final class Budget {
             cutOffLingerers(nowNanos);
         }
         if (asNew || asker.holder == null || (whole == null && nowNanos - asker.openedNanos < GRACE_NANOS)) {
-            return usedBytes.get() <= limit;
+            return takenBytes(nowNanos) <= limit;
         }
         if (stayingBytes() > limit + limit / 8) {
             evictDownTo(limit, NOT_WAITING, "it held the most");
         }
         // The room of those who are parting is not free yet, so only the modest may grow into it.
-        if (usedBytes.get() > limit + limit / 4
+        if (takenBytes(nowNanos) > limit + limit / 4
                 && asker.heldBytes > Math.max(LEAST_EVICTED_BYTES, limit / Math.max(1, evictable.size()))) {
             evict(List.of(asker), "it held more than its share");
         }

@@ -100,6 +100,7 @@ class BudgetTest {
         nowNanos += Budget.GRACE_NANOS;
 
         assertThat(greedy.add(40 * MB)).isFalse();
+        nowNanos += Budget.LETTING_GO_NANOS;
         assertThat(modest.add(MB)).isTrue();
         assertThat(call("new", 0, false).take(MB)).isFalse();
         assertThat(evicted).containsExactly("greedy");
@@ -121,6 +122,12 @@ class BudgetTest {
         nowNanos += Budget.GRACE_NANOS;
 
         assertThat(first.add(100 * MB)).isFalse();
+        assertThat(second.take(60 * MB))
+                .as("while the first may be just letting go")
+                .isTrue();
+        second.give(60 * MB);
+
+        nowNanos += Budget.LETTING_GO_NANOS;
         assertThat(second.take(60 * MB)).isFalse();
     }
 
