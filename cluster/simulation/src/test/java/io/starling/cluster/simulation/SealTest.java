@@ -34,6 +34,9 @@ class SealTest {
     private final World world = nodes.world;
     private final History history = new History(world, List.of(WAITING.getId()));
 
+    /** The write stays in its socket until the gateway is back, so that no tick can refuse it. */
+    private boolean readsLate;
+
     @Test
     void theWriteIsRefused() {
         for (int awayMs : ABSENCES_MS) {
@@ -44,18 +47,19 @@ class SealTest {
     }
 
     @Test
+    void soItIsIfTheGatewayReadsItOnlyOnceItHasItsNextLog() {
+        readsLate = true;
+
+        assertThat(play((from, to, message) -> message, 600)).isEqualTo(Outcome.REFUSED);
+        history.judge();
+    }
+
+    @Test
     void theOracleComplainsIfItGoesIntoTheNextLog() {
-        List<History> applied = new ArrayList<>();
-        for (int awayMs : ABSENCES_MS) {
-            var run = new SealTest();
-            if (run.play(PlantedBug.OLD_WRITES_AFTER_A_SEAL.newTap(), awayMs) == Outcome.APPLIED) {
-                applied.add(run.history);
-            }
-        }
-        assertThat(applied)
-                .isNotEmpty()
-                .allSatisfy(each ->
-                        assertThatThrownBy(each::judge).hasMessageContainingAll("FRESH", "does not cover the write"));
+        readsLate = true;
+
+        assertThat(play(PlantedBug.OLD_WRITES_AFTER_A_SEAL.newTap(), 600)).isEqualTo(Outcome.APPLIED);
+        assertThatThrownBy(history::judge).hasMessageContainingAll("FRESH", "does not cover the write");
     }
 
     @ParameterizedTest
@@ -133,9 +137,15 @@ class SealTest {
         fault.accept(away);
         long sentNanos = world.nanos();
         List<WriteReply> replies = new ArrayList<>();
-        nodes.ports(away)
-                .writes()
-                .write(WriteRequest.newBuilder().addWrites(WAITING).build(), replies::add);
+        WritePort port = nodes.ports(away).writes();
+        var arrival = new Arrival(port.nanos(), Arrival.Kind.LIVE);
+        Runnable read =
+                () -> port.write(WriteRequest.newBuilder().addWrites(WAITING).build(), arrival, replies::add);
+        if (readsLate) {
+            world.after(millis(awayMs + 150), read);
+        } else {
+            read.run();
+        }
         world.runFor(millis(awayMs));
         world.network().heal();
         world.runUntil(() -> !replies.isEmpty(), millis(5000));
