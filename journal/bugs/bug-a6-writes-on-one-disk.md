@@ -6,6 +6,8 @@
 
 **Fix.** The succession marks such a cluster as a `survivor`, unless the former one was itself founded on one disk. Its copy then pairs with itself for no write. Gateways refuse writes at once and say why, `status` has the same sentence, and the time counts as downtime, so no claim ends while it cannot be renewed. Queries, events and backups work.
 
+**What it broke.** The independent try of the fix found that such a survivor could not be backed up while a claim was open: an export skipped any snapshot inside a downtime, and now all were. An export that falls into a step of downtime now takes the snapshot before that step (`LoneSurvivorTest.itCanBeBackedUp…`, which failed before).
+
 **Rejected.** To serve nobody would also have ended the old answers of a survivor whose whole machine is later rolled back to that time. But then no backup could be taken from the only copy.
 
 **Cost.** After such a recovery, writes and restores wait for a second node.

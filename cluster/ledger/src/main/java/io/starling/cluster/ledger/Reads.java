@@ -19,6 +19,7 @@ import io.starling.cluster.wire.ExportSlice.Stage;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
 import io.starling.cluster.wire.LookupResult;
+import io.starling.cluster.wire.Step;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,6 +62,9 @@ final class Reads {
 
         /** Taken with the image of shard 0. */
         volatile @Nullable CatalogImage fences;
+
+        /** As in {@link ExportResult}. */
+        volatile long earlier;
 
         long askedNanos;
 
@@ -118,14 +122,22 @@ final class Reads {
                         > env.room().limitBytes() / ROOM_PER_CHEAP_EXPORT;
     }
 
-    /** The copy's table will not change up to this snapshot, so it serves each export that waits for one by then. */
-    void onUnchangedThrough(ShardCopy copy, long snapshot) {
+    /** The copy's table will not change before this step, so it serves each export that waits for a snapshot until then. */
+    void beforeStep(ShardCopy copy, Step next) {
         if (exports.isEmpty()) {
             return;
         }
         for (Export export : exports.values()) {
             long wanted = export.hold.getSnapshot();
-            if (copy.table.snapshot() <= wanted && wanted <= snapshot && export.awaits(copy.shard)) {
+            // An export from a time in which the cluster did not serve would lack the marks that the step prolongs.
+            boolean isDown = next.getDownMicros() > 0 && wanted > copy.snapshot;
+            if (copy.table.snapshot() <= wanted
+                    && wanted < next.getSnapshot()
+                    && (!isDown || export.hold.getTakesEarlier())
+                    && export.awaits(copy.shard)) {
+                if (isDown) {
+                    export.earlier = copy.snapshot;
+                }
                 export.images.put(copy.shard, copy.table.image());
                 if (copy.shard == 0) {
                     export.fences = copy.table.fences.definitions();
@@ -179,7 +191,7 @@ final class Reads {
         }
         Export export = exports.computeIfAbsent(ask.getToken(), token -> new Export(ask));
         export.askedNanos = env.nanos();
-        result.addAllHeld(export.images.keySet());
+        result.addAllHeld(export.images.keySet()).setEarlier(export.earlier);
         for (int shard : ask.getShardsList()) {
             ShardCopy copy = copies.get(shard);
             if (export.awaits(shard) && (copy == null || copy.table.snapshot() > ask.getSnapshot())) {

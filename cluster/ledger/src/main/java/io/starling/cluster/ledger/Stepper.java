@@ -241,9 +241,7 @@ final class Stepper {
                 }
                 long previous = copy.snapshot;
                 long snapshot = next.step.getSnapshot();
-                // An export from a time in which the cluster did not serve would lack the marks that this prolongs.
-                boolean served = next.step.getDownMicros() == 0;
-                reads.onUnchangedThrough(copy, served ? snapshot - 1 : copy.snapshot);
+                reads.beforeStep(copy, next.step);
                 long readTests = fences.members.beforeStep(copy, snapshot) / NANOS_PER_TEST;
                 rows += copy.take(
                         next,

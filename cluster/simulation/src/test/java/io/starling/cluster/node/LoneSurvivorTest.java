@@ -3,8 +3,11 @@ package io.starling.cluster.node;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
 import io.starling.cluster.state.Configuration;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +46,28 @@ class LoneSurvivorTest {
         cluster.world.runFor(millis(15_000));
 
         assertThat(cluster.nodes.place("a", 2)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void itCanBeBackedUpWithAClaimThatItKeepsProlonging() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        Write claim = Write.newBuilder()
+                .setOp(Write.Op.MARK)
+                .setId("car-0")
+                .setTtlSeconds(5)
+                .setMark(Mark.newBuilder().addAdd("claimed").setHolder("ride").setKey("k"))
+                .build();
+        assertThat(cluster.nodes.write("a", claim)).isEqualTo(Outcome.APPLIED);
+        cluster.world.runFor(millis(1_000));
+        cluster.leaveOnly("a");
+        cluster.recover("a");
+        cluster.world.runFor(millis(10_000));
+
+        StoredObject car = cluster.backupOf("a", "car-0").getStored();
+
+        assertThat(car.getMarksList()).containsExactly("claimed");
+        assertThat(car.getMarkExpiresOrThrow("claimed") - car.getExported()).isBetween(1L, 5_000_000L);
     }
 
     @Test

@@ -52,6 +52,9 @@ final class Exporter {
     /** 0 between attempts. */
     private long snapshot;
 
+    /** Unless it is 0, the snapshot lies in a downtime, and the export is of this last one before it. */
+    private long earlier;
+
     private long clockGapMicros;
     private Stage stage = Stage.OBJECTS;
     private int shard;
@@ -122,6 +125,8 @@ final class Exporter {
             onSlice(result.getSlice());
         } else if (!allHeld()) {
             result.getHeldList().forEach(held::set);
+            earlier = Math.max(earlier, result.getEarlier());
+            snapshot = allHeld() && earlier != 0 ? earlier : snapshot;
             serve();
         } else if (showsFetchLost(node, result)) {
             serve();
@@ -144,6 +149,7 @@ final class Exporter {
         }
         shardsByNode.clear();
         held.clear();
+        earlier = 0;
         for (int each = 0; each < Shards.COUNT; each++) {
             var node = shardMap.reader(each, attempts, silent);
             if (node.isEmpty()) {
@@ -230,7 +236,8 @@ final class Exporter {
 
     private void tell(ExportAsk.Action action) {
         holdNanos = env.nanos();
-        shardsByNode.forEach((node, shards) -> send(node, ask(action).addAllShards(shards)));
+        shardsByNode.forEach(
+                (node, shards) -> send(node, ask(action).addAllShards(shards).setTakesEarlier(true)));
     }
 
     private ExportAsk.Builder ask(ExportAsk.Action action) {
