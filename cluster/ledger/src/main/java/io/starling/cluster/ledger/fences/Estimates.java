@@ -108,6 +108,7 @@ final class Estimates {
         } else if (object.contains(fence, object.state.lonE7, object.state.latE7)) {
             return fence.filter != null || !object.isPresent(judge.snapshot);
         }
-        return judge.visits.hasDepartures() && judge.visits.find(object.slot, fence.fence) != Visits.NONE;
+        return (judge.visits.hasDepartures() || fence.precedesObjects)
+                && judge.visits.find(object.slot, fence.fence) != Visits.NONE;
     }
 }

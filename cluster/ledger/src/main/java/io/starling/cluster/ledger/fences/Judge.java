@@ -131,11 +131,10 @@ final class Judge {
                 candidates.add(edition);
             }
         }
-        // One that is leaving has a visit away from its place.
-        for (int visit = visits.hasDepartures() ? visits.first(object.slot) : Visits.NONE;
+        for (int visit = visits.hasDepartures() || editionsAwait ? visits.first(object.slot) : Visits.NONE;
                 visit != Visits.NONE;
                 visit = visits.next(visit)) {
-            if (visits.has(visit, Visits.LEAVING)) {
+            if (mayBeAway(visit, from)) {
                 addEditions(visits.fence(visit), from, to);
             }
         }
@@ -179,6 +178,12 @@ final class Judge {
         arm();
     }
 
+    /** Whether its fence may be elsewhere, so that its next editions are not found at the object's place. */
+    private boolean mayBeAway(int visit, long met) {
+        Edition edition = editionsAwait ? editions.of(visits.fence(visit), met) : null;
+        return visits.has(visit, Visits.LEAVING) || (edition != null && edition.precedesObjects);
+    }
+
     private void addEditions(long fence, long from, long to) {
         for (Edition each = editions.of(fence, to); each != null && each.serial > from; each = each.previous()) {
             candidates.add(each);
@@ -191,7 +196,7 @@ final class Judge {
         long followed = -1;
         for (int i = 0; i < count; i++) {
             Edition edition = candidates.get(i, editions);
-            if (edition.leaveAfterMicros > 0 && edition.fence != followed) {
+            if ((edition.leaveAfterMicros > 0 || edition.precedesObjects) && edition.fence != followed) {
                 followed = edition.fence;
                 addEditions(followed, edition.serial, to);
             }

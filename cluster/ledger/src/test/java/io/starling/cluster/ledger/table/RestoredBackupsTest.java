@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every backup must restore, and take nothing from the objects that live. */
@@ -161,6 +162,40 @@ class RestoredBackupsTest {
 
         assertThat(second.steps.channels).containsExactly("", "", "other");
         assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    @ParameterizedTest(name = "deleted: {0}, in the same step: {1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aMemberThatABackupsFenceHasLeftMeetsItsNextChangeThoughTheRestoreNeverEnds(boolean deleted, boolean together) {
+        second.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        FenceOp.Builder moved = fences(1).get(0).toBuilder();
+        moved.getPutBuilder()
+                .setVersion(2)
+                .getCircleBuilder()
+                .setLon(50)
+                .setLat(50)
+                .setMeters(100);
+        FenceOp.Builder next = moved.clone();
+        next.getPutBuilder().setVersion(3).getCircleBuilder().setLon(60);
+        if (deleted) {
+            next.getDeleteBuilder().setName(moved.getPut().getName()).setVersion(3);
+        }
+        moved.getRestoreBuilder().setOwn(true).getBackupBuilder().setOrigin(7).setSnapshot(second.now() + 1);
+
+        if (together) {
+            second.take(List.of(moved.build(), next.build()), List.of());
+        } else {
+            second.take(List.of(moved.build()), List.of());
+            second.write();
+            second.steps.reload();
+            second.take(List.of(next.build()), List.of());
+        }
+        second.write();
+
+        assertThat(second.steps.events)
+                .extracting(event -> event.getKind() + " " + event.getReason())
+                .containsExactly("ENTER MOVED", "LEAVE FENCE");
+        assertThat(second.object("car").getVisitsList()).isEmpty();
     }
 
     @Test
