@@ -165,7 +165,7 @@ paths:
   /v1/watches:
     get:
       operationId: listWatches
-      summary: Gives the space's dearest standing queries, from all gateways. Needs the role admin, and level 7.
+      summary: Gives the space's dearest standing queries, from all gateways. Needs the role admin.
       parameters:
         - {name: sort, in: query, schema: {enum: [cost], default: cost}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 20}}
@@ -185,7 +185,7 @@ paths:
   /v1/watches/{id}:
     delete:
       operationId: endWatch
-      summary: Ends a standing query. Needs the role admin, and level 7.
+      summary: Ends a standing query. Needs the role admin.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
@@ -398,7 +398,7 @@ paths:
               schema: {type: object, properties: {maps: {type: array, items: {$ref: "#/components/schemas/Map"}}, version: {type: integer, format: int64}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/maps/{name}:
-    description: Needs the role admin, and level 7.
+    description: Needs the role admin.
     parameters:
       - {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}}
       - {$ref: "#/components/parameters/Seen"}

@@ -69,6 +69,10 @@ class RecoverIT extends EndToEnd {
                     .containsExactlyInAnyOrderElementsOf(kept)
                     .hasSizeGreaterThan(size == 3 ? CARS - 1 : CARS / 2);
             start(0, lost, " --cluster-id " + former);
+            boolean isSole = size - lost == 1;
+            if (!isSole) {
+                report(client, 2);
+            }
             for (int node = 0; node < lost; node++) {
                 assertThat(nodes.get(node).waitFor()).isEqualTo(70);
                 Files.move(folder.resolve("n" + node), folder.resolve("kept" + node));
@@ -80,7 +84,9 @@ class RecoverIT extends EndToEnd {
             nodes.get(size - 1).destroyForcibly().waitFor();
             start(size - 1, size, " --cluster-id " + former);
             start(0, lost, " --cluster-id " + id);
-            report(client, 2);
+            if (isSole) {
+                report(client, 2);
+            }
             awaitWhole(client, size);
         }
         try (var client = connect(0, id)) {
