@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.Member;
 import io.starling.cli.maps.RiverTown;
@@ -14,6 +15,7 @@ import io.starling.client.StarlingClient;
 import io.starling.client.StarlingException;
 import io.starling.client.WatchListener;
 import io.starling.client.Writes;
+import io.starling.roads.plain.Town;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -42,6 +44,13 @@ class MapsIT extends EndToEnd {
         Files.writeString(folder.resolve("cut.osm"), RiverTown.xml("").substring(0, 700));
         starling.run("up --nodes 1 --dir cluster --port " + starling.port);
         assertThat(starling.run("maps put city town.osm" + server)).containsPattern("city +car +\\w{16} .* ready");
+        Files.write(
+                folder.resolve("unmarked.map"),
+                ByteString.copyFrom(Town.ofCars(1).map.file()).toByteArray());
+        starling.run("maps put earlier unmarked.map" + server);
+        assertThat(starling.run("maps list" + server))
+                .containsPattern("city .* ready\\s+earlier .* ready, but built by old rules");
+        starling.run("maps delete earlier" + server);
         assertThat(starling.run("maps put city cut.osm" + server, 1)).contains("cut.osm: it is damaged");
 
         try (var client = StarlingClient.connect(

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,8 @@ final class Bans {
     private final Set<IntList> banned = new HashSet<>();
     /** The beginnings of those runs that have two arcs or more, and are not banned yet. */
     private final Set<IntList> begun = new HashSet<>();
+    /** The arcs with which they begin. Most turns need no other look. */
+    private final BitSet firsts = new BitSet();
 
     Bans(Extract extract, Signs signs, Streets streets) {
         this.extract = extract;
@@ -48,12 +51,18 @@ final class Bans {
 
     /** Whether one who has come by these arcs may go on by that one. */
     boolean allows(IntList trail, int next) {
+        if (!firsts.get(trail.getInt(0))) {
+            return true;
+        }
         IntList run = with(trail, next);
         return IntStream.range(0, trail.size()).noneMatch(from -> banned.contains(run.subList(from, run.size())));
     }
 
     /** The arcs that still matter after that step, which end with the new one. */
     IntList trail(IntList trail, int next) {
+        if (!firsts.get(trail.getInt(0))) {
+            return IntList.of(next);
+        }
         IntList run = with(trail, next);
         return IntStream.range(0, trail.size())
                 .mapToObj(from -> run.subList(from, run.size()))
@@ -64,6 +73,7 @@ final class Bans {
 
     private void ban(IntList run) {
         banned.add(run);
+        firsts.set(run.getInt(0));
         for (int length = 2; length < run.size(); length++) {
             begun.add(run.subList(0, length));
         }

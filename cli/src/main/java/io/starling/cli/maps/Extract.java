@@ -26,6 +26,9 @@ final class Extract {
     static final long NOWHERE = Long.MIN_VALUE;
 
     private static final Set<String> ROUTES = Set.of("bicycle", "mtb", "foot", "hiking");
+    /** No rule reads these keys. Without them most ways can share their tags. */
+    private static final Set<String> REMARKS =
+            Set.of("name", "alt_name", "old_name", "ref", "source", "note", "addr", "tiger", "wikidata", "wikipedia");
 
     /** What every element has. The version is 0 if the file has none, and a deleted element has no tags. */
     record Head(long id, int version, boolean deleted, Map<String, String> tags) {
@@ -57,6 +60,7 @@ final class Extract {
     private final Long2IntOpenHashMap nodeVersions = new Long2IntOpenHashMap();
     private final Long2ObjectOpenHashMap<Map<String, String>> barriers = new Long2ObjectOpenHashMap<>();
     private final Interner<String> texts = Interners.newStrongInterner();
+    private final Interner<Map<String, String>> tagSets = Interners.newStrongInterner();
     private boolean readsNodes;
 
     private Extract() {
@@ -73,6 +77,8 @@ final class Extract {
             throw new BadInput(
                     "it has roads, but none of their nodes; end a query to Overpass with `(._;>;); out body;`");
         }
+        extract.nodeVersions.clear();
+        extract.nodeVersions.trim();
         return extract;
     }
 
@@ -174,7 +180,12 @@ final class Extract {
 
     private Map<String, String> compact(Map<String, String> tags) {
         Map<String, String> shared = new HashMap<>();
-        tags.forEach((key, value) -> shared.put(texts.intern(key), texts.intern(value)));
-        return Map.copyOf(shared);
+        tags.forEach((key, value) -> {
+            int colon = key.indexOf(':');
+            if (!REMARKS.contains(colon < 0 ? key : key.substring(0, colon))) {
+                shared.put(texts.intern(key), texts.intern(value));
+            }
+        });
+        return tagSets.intern(Map.copyOf(shared));
     }
 }

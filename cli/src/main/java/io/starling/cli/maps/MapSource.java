@@ -2,6 +2,7 @@ package io.starling.cli.maps;
 
 import io.starling.model.BadInput;
 import io.starling.model.MapRules;
+import io.starling.roads.MapBuilder;
 import io.starling.roads.Profile;
 import io.starling.roads.RoadMap;
 import java.io.IOException;
@@ -39,7 +40,9 @@ public final class MapSource {
             try (InputStream in = Files.newInputStream(file)) {
                 start = in.readNBytes(16);
             }
-            return RoadMap.beginsLikeOne(start) ? built(file, profile) : extracted(file, profile.orElse(Profile.CAR));
+            return RoadMap.beginsLikeOne(start)
+                    ? built(file, profile)
+                    : draft(file, profile.orElse(Profile.CAR)).buildFromExtract();
         } catch (OutOfMemoryError full) {
             throw BadInput.of(
                     "cannot use %s: it is too large for a heap of %d MiB; cut a smaller extract, or give more with STARLING_JAVA_OPTS=-Xmx",
@@ -49,12 +52,13 @@ public final class MapSource {
         }
     }
 
-    private static RoadMap extracted(Path file, Profile profile) throws IOException {
+    /** The extract takes no more memory once this returns. */
+    private static MapBuilder draft(Path file, Profile profile) throws IOException {
         LIBRARIES.forEach(logger -> logger.setLevel(Level.OFF));
         Extract extract = Extract.read(file);
         var signs = new Signs(profile, extract);
         var streets = new Streets(extract, signs);
-        return Turns.toMap(streets, new Bans(extract, signs, streets), profile);
+        return Turns.draft(streets, new Bans(extract, signs, streets), profile);
     }
 
     private static RoadMap built(Path file, Optional<Profile> profile) throws IOException {

@@ -24,8 +24,8 @@ final class Signs {
 
     private static final List<String> CYCLEWAYS =
             List.of("cycleway", "cycleway:left", "cycleway:right", "cycleway:both");
-    private static final Pattern OF_DIRECTION = Pattern.compile(
-            ".*oneway.*|junction|(access|vehicle|motor_vehicle|motorcar|bicycle|foot):(forward|backward)");
+    private static final Pattern SIDED_ACCESS =
+            Pattern.compile("(access|vehicle|motor_vehicle|motorcar|bicycle|foot):(forward|backward)");
     private static final Pattern STREET = Pattern.compile(
             "(motorway|trunk|primary|secondary|tertiary)(_link)?|unclassified|residential|living_street|road");
     private static final Pattern RESTRICTION =
@@ -49,17 +49,15 @@ final class Signs {
     }
 
     /** Takes some place on the way. */
-    Verdict judge(Way way, long place, boolean backwards) {
-        Map<String, String> tags = new HashMap<>(way.tags());
-        tags.keySet().removeIf(key -> OF_DIRECTION.matcher(key).matches());
-        for (String mode : modes) {
-            String own = way.tags().getOrDefault(mode + side(backwards), "");
-            if (YES.contains(own)) {
-                tags.put(mode, own);
-            }
-        }
-        Verdict verdict = stock.judge(way.id(), tags, place, backwards);
-        return goes(way.tags(), backwards) ? verdict : new Verdict(0, verdict.letsStop());
+    Verdict judge(Way way, long place) {
+        Map<String, String> along = withoutDirections(way.tags(), false);
+        Map<String, String> against = withoutDirections(way.tags(), true);
+        Verdict forward = stock.judge(way.id(), along, place);
+        Verdict backward = against.equals(along) ? forward : stock.judge(way.id(), against, place);
+        return new Verdict(
+                forward.forwardPace() != 0 && goes(way.tags(), false) ? forward.forwardPace() : 0,
+                backward.backwardPace() != 0 && goes(way.tags(), true) ? backward.backwardPace() : 0,
+                forward.letsStop());
     }
 
     boolean blocks(Map<String, String> barrier) {
@@ -89,6 +87,21 @@ final class Signs {
                 .findFirst()
                 .filter(value -> RESTRICTION.matcher(value).matches())
                 .orElse("");
+    }
+
+    /** What opens this one direction then opens the way. */
+    private Map<String, String> withoutDirections(Map<String, String> tags, boolean backwards) {
+        Map<String, String> rest = new HashMap<>(tags);
+        tags.forEach((key, value) -> {
+            boolean sided = key.endsWith("ward") && SIDED_ACCESS.matcher(key).matches();
+            if (sided || key.contains("oneway") || key.equals("junction")) {
+                rest.remove(key);
+            }
+            if (sided && key.endsWith(side(backwards)) && YES.contains(value)) {
+                rest.put(key.substring(0, key.indexOf(':')), value);
+            }
+        });
+        return rest;
     }
 
     private boolean goes(Map<String, String> tags, boolean backwards) {

@@ -35,8 +35,8 @@ import java.util.function.Supplier;
 
 /** Asks GraphHopper's rules for a profile about tags: which kinds of road are open, how fast they are, and which barriers block. */
 final class StockRules {
-    /** A pace is microseconds for each metre, or 0 if the way is closed. */
-    record Verdict(int pace, boolean letsStop) {}
+    /** A pace is microseconds for each metre, or 0 for a closed direction. */
+    record Verdict(int forwardPace, int backwardPace, boolean letsStop) {}
 
     private final EncodingManager values;
     private final OSMParsers parsers;
@@ -83,7 +83,7 @@ final class StockRules {
     }
 
     /** Takes tags that say nothing of one-way streets, and some place on the way. */
-    Verdict judge(long id, Map<String, String> tags, long place, boolean backwards) {
+    Verdict judge(long id, Map<String, String> tags, long place) {
         var way = new ReaderWay(0);
         tags.forEach(way::setTag);
         // The only rule that depends on the country. Its borders take long to load.
@@ -92,9 +92,9 @@ final class StockRules {
         parsers.handleWayTags(
                 edge.getEdge(), graph.getEdgeAccess(), way, routes.getOrDefault(id, parsers.createRelationFlags()));
         RoadEnvironment around = edge.get(values.getEnumEncodedValue(RoadEnvironment.KEY, RoadEnvironment.class));
-        boolean open = around != RoadEnvironment.FERRY && Double.isFinite(weighting.calcEdgeWeight(edge, backwards));
         return new Verdict(
-                open ? (int) Math.min(Integer.MAX_VALUE, weighting.calcEdgeMillis(edge, backwards)) : 0,
+                around == RoadEnvironment.FERRY ? 0 : pace(false),
+                around == RoadEnvironment.FERRY ? 0 : pace(true),
                 edge.get(values.getEnumEncodedValue(RoadClass.KEY, RoadClass.class)) != RoadClass.MOTORWAY
                         && around != RoadEnvironment.TUNNEL
                         && around != RoadEnvironment.BRIDGE);
@@ -102,6 +102,12 @@ final class StockRules {
 
     boolean blocks(Map<String, String> barrier) {
         return access.isBarrier(new ReaderNode(0, 0, 0, new HashMap<>(barrier)));
+    }
+
+    private int pace(boolean backwards) {
+        return Double.isFinite(weighting.calcEdgeWeight(edge, backwards))
+                ? (int) Math.min(Integer.MAX_VALUE, weighting.calcEdgeMillis(edge, backwards))
+                : 0;
     }
 
     private void noteRoute(Relation relation) {

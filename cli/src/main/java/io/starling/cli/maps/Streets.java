@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * forwards, and 2s + 1 backwards. Their order depends on what they are, and not on the file's order or ids.
  */
 final class Streets {
-    /** A part with so many streets is no small island. Nor is one that is at least a third as long as the longest. */
+    /** A part with so many streets is no small island. Nor is one that is at least a third as long as the part with the most. */
     private static final int LEAST_TOWN_STREETS = 200;
 
     private static final int SMALL_BY = 3;
@@ -57,7 +57,7 @@ final class Streets {
             long curve) {}
 
     /** A part of an open way in which no node is missing. */
-    private record Stretch(Way way, int first, int last, Verdict forward, Verdict backward) {}
+    private record Stretch(Way way, int first, int last, Verdict verdict) {}
 
     final List<Street> all = new ArrayList<>();
 
@@ -83,6 +83,10 @@ final class Streets {
         stretches.forEach(this::split);
         if (all.isEmpty()) {
             throw BadInput.of("it has no road for the profile %s", signs.profile.word());
+        }
+        for (Long2IntOpenHashMap spent : List.of(arms, junctionByNode)) {
+            spent.clear();
+            spent.trim();
         }
         dropIslands();
         all.sort(ORDER);
@@ -133,10 +137,9 @@ final class Streets {
                 moves |= nodes[end] != nodes[first];
             }
             if (moves) {
-                Verdict forward = signs.judge(way, extract.place(nodes[first]), false);
-                Verdict backward = signs.judge(way, extract.place(nodes[first]), true);
-                if (forward.pace() != 0 || backward.pace() != 0) {
-                    stretches.add(new Stretch(way, first, end - 1, forward, backward));
+                Verdict verdict = signs.judge(way, extract.place(nodes[first]));
+                if (verdict.forwardPace() != 0 || verdict.backwardPace() != 0) {
+                    stretches.add(new Stretch(way, first, end - 1, verdict));
                 }
             }
         }
@@ -175,9 +178,9 @@ final class Streets {
                         junction(nodes[first], stretch.way),
                         junction(nodes[i], stretch.way),
                         places,
-                        stretch.forward.pace(),
-                        stretch.backward.pace(),
-                        stretch.forward.letsStop(),
+                        stretch.verdict.forwardPace(),
+                        stretch.verdict.backwardPace(),
+                        stretch.verdict.letsStop(),
                         curve(places[0])));
                 first = i;
                 moved = false;
@@ -224,9 +227,12 @@ final class Streets {
             counts[part(parents, street.from)]++;
             mm[part(parents, street.from)] += street.letsStop ? mm(street.places) : 0;
         }
-        long longest = Arrays.stream(mm).max().orElseThrow();
+        int mainland = IntStream.range(0, junctions)
+                .boxed()
+                .max(Comparator.<Integer>comparingInt(part -> counts[part]).thenComparingLong(part -> mm[part]))
+                .orElseThrow();
         all.removeIf(street -> counts[part(parents, street.from)] < LEAST_TOWN_STREETS
-                && SMALL_BY * mm[part(parents, street.from)] < longest);
+                && SMALL_BY * mm[part(parents, street.from)] < mm[mainland]);
     }
 
     private static int part(int[] parents, int junction) {

@@ -3,7 +3,6 @@ package io.starling.cli.maps;
 import io.starling.cli.maps.Streets.Street;
 import io.starling.roads.MapBuilder;
 import io.starling.roads.Profile;
-import io.starling.roads.RoadMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -46,12 +45,12 @@ final class Turns {
         builder = new MapBuilder(profile);
     }
 
-    static RoadMap toMap(Streets streets, Bans bans, Profile profile) {
+    static MapBuilder draft(Streets streets, Bans bans, Profile profile) {
         var turns = new Turns(streets, bans, profile);
         for (int arc = 0; arc < streets.arcs() + turns.trails.size(); arc++) {
             turns.findFrom(arc);
         }
-        return turns.build();
+        return turns.fill();
     }
 
     private void findFrom(int from) {
@@ -112,7 +111,7 @@ final class Turns {
         return original(into) == (original(from) ^ 1) && Math.max(from, into) >= streets.arcs();
     }
 
-    private RoadMap build() {
+    private MapBuilder fill() {
         stands.stream().forEach(this::addStand);
         for (Street street : streets.all) {
             builder.addEdge(street.places(), street.forwardPace(), street.backwardPace(), street.letsStop());
@@ -136,7 +135,7 @@ final class Turns {
         for (int turn = 0; turn < froms.size(); turn++) {
             addTurn(froms.getInt(turn), intos.getInt(turn), standCount);
         }
-        return builder.buildFromExtract();
+        return builder;
     }
 
     private void addStand(int first) {

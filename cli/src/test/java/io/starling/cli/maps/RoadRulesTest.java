@@ -157,6 +157,13 @@ class RoadRulesTest {
     }
 
     @Test
+    void aLongRoadThatPassesByMakesNoIslandOfAVillage() throws IOException {
+        grid(3);
+        osm.way("highway=trunk", at(-10_000, -500), at(10_000, -500));
+        assertCost(trips(), at(0, 100), at(100, 0), 200);
+    }
+
+    @Test
     void aFerryJoinsNothing() throws IOException {
         grid(12);
         osm.way("route=ferry", at(0, 0), at(-20, 0));
