@@ -670,7 +670,7 @@ components:
         bytes: {type: integer}
         nodesLacking: {type: integer, description: How many running nodes have yet to fetch it.}
         lost: {type: boolean, description: No running node has it.}
-        oldRules: {type: boolean, description: "Release 0.8.0 built it, so put its extract again. A node that has yet to fetch the map leaves it out."}
+        oldRules: {type: boolean, description: "Release 0.8.0 built it, so put its extract again. A node that has yet to fetch the map says false."}
     SpaceLimits:
       type: object
       properties:
