@@ -196,6 +196,7 @@ public final class ApiServer implements AutoCloseable {
      */
     public void close(Duration spare) {
         long endNanos = System.nanoTime() + Math.max(0, spare.toNanos());
+        writes.tickets().onClosing();
         server.shutdown();
         port.answerOpenWrites(Duration.ofNanos(endNanos - System.nanoTime()).plus(ANSWERING));
         server.shutdownNow();

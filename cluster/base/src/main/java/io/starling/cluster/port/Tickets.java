@@ -28,6 +28,9 @@ public interface Tickets {
      */
     Ticket open(String space, long triedNanos);
 
+    /** The node is closing its port, so its beats no longer show that callers could write. */
+    default void onClosing() {}
+
     /**
      * For a node that takes no more writes, and is about to exit. It waits until the ledger has the writes of all tickets, but
      * only for so long, and then until the leader has heard of the rest. It does not wait for a cluster that has no leader.

@@ -53,6 +53,24 @@ class ClaimsInOutagesTest {
         assertThat(nodes.write("b", claim("rival", false))).isEqualTo(Outcome.CONFLICT);
     }
 
+    /** Nodes that stop together go on making cuts while they wait for their last words. */
+    @ParameterizedTest(name = "{0} ports are closed")
+    @CsvSource({"3, CONFLICT", "2, APPLIED"})
+    void aClaimAgesOnlyWhileSomePortIsOpen(int closed, Outcome ofRival) {
+        NAMES.subList(0, closed)
+                .forEach(name -> nodes.ports(name).writes().tickets().onClosing());
+        world.runFor(millis(TTL_MILLIS + 2000));
+        NAMES.forEach(name -> world.node(name).crash());
+
+        NAMES.forEach(name -> nodes.start(name, NAMES));
+        world.runUntil(() -> nodes.ports("b").queries().unready().isEmpty(), millis(10_000));
+        while (nodes.place("b", 2) != Outcome.APPLIED) {
+            world.runFor(millis(10));
+        }
+
+        assertThat(nodes.write("b", claim("rival", false))).isEqualTo(ofRival);
+    }
+
     /** Nothing is sent meanwhile, as in a cluster that nobody writes to. */
     @Test
     void aClaimOutlivesTheWaitForHostsThatGetNoFeedsAndThatWaitEnds() {

@@ -20,6 +20,7 @@ public final class Voice {
     private final Env env;
     private volatile Keeper keeper = (spaces, then) -> then.run();
     private volatile long heirOf;
+    private volatile boolean closing;
     private volatile Intake intake;
     private volatile Runnable onCalled = () -> {};
     private volatile long echoedUntilNanos;
@@ -57,6 +58,16 @@ public final class Voice {
     /** As {@link Intake#whenCalled}, for whichever is attached. */
     void whenCalled(Runnable task) {
         onCalled = task;
+    }
+
+    /** Any thread may call it. */
+    public void onClosing() {
+        closing = true;
+    }
+
+    /** Whether the node has begun to close its port. */
+    public boolean isClosing() {
+        return closing;
     }
 
     public Intake intake() {

@@ -103,7 +103,7 @@ final class Beats {
                 .setSentNanos(now)
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
-                .setCutOff(times.isCutOff())
+                .setCutOff(times.isCutOff() || voice.isClosing())
                 .setMapsVersion(env.maps().names.version())
                 .setWatched(watched);
         requests.describe(beat);

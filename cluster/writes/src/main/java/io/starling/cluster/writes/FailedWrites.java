@@ -68,6 +68,11 @@ final class FailedWrites implements Tickets {
     }
 
     @Override
+    public void onClosing() {
+        voice.onClosing();
+    }
+
+    @Override
     public void handOver(long patienceNanos, Runnable then) {
         LastWord.await(env, voice, patienceNanos, then);
     }
