@@ -321,10 +321,13 @@ final class WriteLinks {
         List<WriteLink> choice = probation.trusted(able, link -> link.gateway).stream()
                 .filter(WriteLink::hasCredit)
                 .toList();
-        if (choice.isEmpty() && heldNanos >= HEARTBEAT_NANOS) {
-            // A gateway that was only late is better than a backlog.
+        if (heldNanos >= HEARTBEAT_NANOS && choice.stream().allMatch(link -> link.isSlow(now))) {
+            // A gateway that was only late is better than a backlog. That may wait behind its objects' earlier writes,
+            // and
+            // then never uses up the others' credit.
+            List<WriteLink> trusted = choice;
             choice = able.stream()
-                    .filter(link -> link.serves && link.hasCredit())
+                    .filter(link -> trusted.contains(link) || (link.serves && link.hasCredit()))
                     .toList();
         }
         if (choice.isEmpty()) {

@@ -2,6 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.env.Freshness;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -44,6 +45,14 @@ final class Drag {
                 gateways.get(i).drag.isLate |= delays[i] >= usualNanos + Math.max(LATE_NANOS, usualNanos);
             }
         }
+    }
+
+    /** Whether most of these have writes open for too long to be fresh. Then none has room for another's clients. */
+    static boolean areOverloaded(List<Gateway> writing) {
+        long behind = writing.stream()
+                .filter(gateway -> gateway.openNanos >= Freshness.STALE_NANOS)
+                .count();
+        return writing.size() > 2 && 2 * behind > writing.size();
     }
 
     /** Follows the comparisons of each cut. One that stands still may be dead, which is dealt with otherwise. */

@@ -42,6 +42,7 @@ final class GatewayLogs {
 
     private final String lostLeader;
     private OptionalLong firstCutNanos = OptionalLong.empty();
+    private OptionalLong overloadedNanos = OptionalLong.empty();
 
     GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random, String lostLeader, long nowNanos) {
         this.lostLeader = lostLeader;
@@ -151,6 +152,11 @@ final class GatewayLogs {
                 .sorted(Comparator.comparingLong(each -> -each.getValue().drag.nanos()))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** When {@link Drag#areOverloaded} last held. */
+    OptionalLong overloadedNanos() {
+        return overloadedNanos;
     }
 
     boolean hasHeardFrom(String node) {
@@ -296,6 +302,9 @@ final class GatewayLogs {
         }
         Drag.compare(List.copyOf(gateways.values()), gateway -> gateway.hearing.behindNanos());
         Drag.compare(writing, gateway -> gateway.openNanos);
+        if (Drag.areOverloaded(writing)) {
+            overloadedNanos = OptionalLong.of(nowNanos);
+        }
         gateways.values().forEach(gateway -> gateway.drag.count(gateway.hearing.moves(nowNanos), nowNanos));
     }
 

@@ -131,6 +131,7 @@ final class ManagerLink {
                 .setUsualDelayNanos(pulses.usualDelayNanos())
                 .setPaceNanos(paceNanos);
         clock.offsetMicros().ifPresent(news::setTimeOffsetMicros);
+        logs.overloadedNanos().ifPresent(news::setOverloadedNanos);
         watermarks.describe(news);
         return news;
     }

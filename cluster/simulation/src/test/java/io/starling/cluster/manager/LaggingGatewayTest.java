@@ -85,6 +85,28 @@ class LaggingGatewayTest {
         assertThat(unlisted(cluster.await(s -> true))).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {50, 450})
+    void oneWhoseWritesTakeLongIsUnlistedOnlyIfTheOthersKeepUpWithTheirs(int othersMillis) {
+        String victim = start(cluster).get(0);
+        cluster.world.network().tap((from, to, message) -> {
+            if (!message.getCuts().getBeat().hasWord()) {
+                return message;
+            }
+            var changed = message.toBuilder();
+            changed.getCutsBuilder()
+                    .getBeatBuilder()
+                    .getWordBuilder()
+                    .setWrittenSpaces(1)
+                    .setOpenAgeNanos(millis(from.node().equals(victim) ? 1_100 : othersMillis));
+            return changed.build();
+        });
+
+        write(cluster, 2_000);
+
+        assertThat(unlisted(cluster.await(s -> true))).isEqualTo(othersMillis == 50 ? List.of(victim) : List.of());
+    }
+
     @Test
     void theOthersTakeTheClientsOfOnlyOneInFive() {
         stall(cluster, start(cluster).subList(0, 2), 12);

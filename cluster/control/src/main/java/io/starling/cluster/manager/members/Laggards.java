@@ -36,6 +36,9 @@ public final class Laggards {
     void survey(CutNews news, long nowNanos) {
         surveyedNanos = nowNanos;
         rests.forgetOld(nowNanos);
+        if (news.hasOverloadedNanos() && news.getOverloadedNanos() - overloadedNanos > 0) {
+            onOverload(news.getOverloadedNanos());
+        }
         for (NodeRecord node : configuration.membersAmong(news.getLaggingList())) {
             if (isAway(node) || (hasRoom() && nowNanos - overloadedNanos >= CATCH_UP_NANOS)) {
                 rests.impose(node.getPeer(), nowNanos);
