@@ -143,7 +143,7 @@ class FlowControlTest {
     }
 
     @Test
-    void butNotIfTheClusterHasThoseTagsAlready() {
+    void evenIfTheClusterHasEqualTagsThatAreOlder() {
         StarlingClient client = connect(Duration.ZERO);
         cars = 5000;
         keepsTags = true;
@@ -156,7 +156,12 @@ class FlowControlTest {
         sendsTags = false;
         write(client, 1);
         write(client, 1);
+        assertWritesFlow();
+        assertThat(staleCuts).containsOnly(true);
 
+        sendsTags = true;
+        write(client, 1);
+        write(client, 1);
         assertCalm();
     }
 
