@@ -342,11 +342,17 @@ final class Judge {
     private long dwellDue(int visit, Edition edition) {
         if (edition.dwellMicros == ObjectState.NEVER
                 || visits.has(visit, Visits.DWELT)
-                || visits.has(visit, Visits.LEAVING)) {
+                || visits.has(visit, Visits.LEAVING)
+                || (edition.precedesObjects && !isHeldBy(edition))) {
             return ObjectState.NEVER;
         }
         long due = visits.began(visit) + edition.dwellMicros;
         return object.state.expires < Math.min(due, snapshot) ? ObjectState.NEVER : due;
+    }
+
+    /** A visitor that awaits a restore may not be. */
+    private boolean isHeldBy(Edition edition) {
+        return object.matches(edition) && object.contains(edition, object.state.lonE7, object.state.latE7);
     }
 
     private long awaySince(int visit) {
@@ -446,6 +452,10 @@ final class Judge {
                     visits.setDeparture(visit, null);
                     unarmed = true;
                 }
+                // One that has awaited a restore outside has had no timer for its dwell.
+                unarmed |= candidates.get(i, editions).precedesObjects
+                        && visits.has(visit, Visits.DWELLS)
+                        && !visits.has(visit, Visits.DWELT);
                 i++;
             } else {
                 depart(visit, millis);

@@ -392,7 +392,8 @@ public final class TableFences {
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
                 boolean holds = judge.object.isInside(visit.getKey(), judge.snapshot);
-                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && !testimony.own()));
+                boolean isNewHere = !testimony.own() && visit.getValue().getSnapshot() > testimony.sharedThrough();
+                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && isNewHere));
                 boolean changed = restored || (!continues && (begins || (decides && holds)));
                 boolean begun = (ended || (changed && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
                 boolean adds = continues ? holds : restored && !wasHere;

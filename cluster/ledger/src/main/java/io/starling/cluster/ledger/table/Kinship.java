@@ -44,6 +44,16 @@ final class Kinship {
                         .covers(stored.getBackup());
     }
 
+    /** The snapshot of its newest ancestor that is of this space or was taken in here, or 0. */
+    long sharedThrough() {
+        return Stream.concat(
+                        stem.stream(),
+                        table.spaces.ancestorsOf(space).backups().stream().filter(Standing.lineageOf(stored)::covers))
+                .mapToLong(BackupId::getSnapshot)
+                .max()
+                .orElse(0);
+    }
+
     boolean mayHaveSeenOwnWrites() {
         return mayHaveSeenOwnWrites;
     }

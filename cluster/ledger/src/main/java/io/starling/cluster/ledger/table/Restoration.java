@@ -84,7 +84,8 @@ final class Restoration {
                 datesVisits || hasLaterVisits,
                 anew || hasLaterVisits || (standing == Standing.OWN && rank.outdates() > 0),
                 standing == Standing.OWN && !hasLaterVisits,
-                kinship != null && (hasLaterVisits || (datesVisits && standing != Standing.KNOWN)));
+                kinship != null && (hasLaterVisits || (datesVisits && standing != Standing.KNOWN)),
+                kinship == null ? 0 : kinship.sharedThrough());
 
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank, kinship));

@@ -199,6 +199,51 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void aMoveBackDoesNotRepeatAVisitThatHasEndedAtHomeMeanwhile() {
+        first.take(patientFence(), List.of(TestTable.parse(REPORT + 1)));
+        first.write("id:'car' lon:9 lat:9 seq:2");
+        BackedUpTable.Backup out = first.backup();
+        second.restoreFences(out);
+        second.restore(out);
+        BackedUpTable.Backup back = second.backup();
+        first.forget();
+        first.write();
+
+        first.restoreFences(back);
+        first.restore(back);
+
+        assertThat(first.object("car").getVisitsList()).isEmpty();
+        assertThat(first.steps.events)
+                .extracting(event -> event.getKind().name())
+                .containsExactly("ENTER", "LEAVE");
+    }
+
+    @ParameterizedTest(name = "the car has followed: {0}")
+    @CsvSource({"false, 0", "true, 1"})
+    void aMemberThatAwaitsARestoreDwellsOnlyInsideTheBackupsFence(boolean follows, int dwells) {
+        second.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        FenceOp.Builder moved = fences(1).get(0).toBuilder();
+        moved.getPutBuilder()
+                .setVersion(2)
+                .setDwellSeconds(3)
+                .getCircleBuilder()
+                .setLon(50)
+                .setLat(50);
+        moved.getRestoreBuilder().setOwn(true).getBackupBuilder().setOrigin(7).setSnapshot(second.now() + 1);
+        second.take(List.of(moved.build()), List.of());
+        second.forget();
+        second.write();
+
+        second.write("id:'car' seq:2 lat:50 lon:" + (follows ? 50 : 60));
+        second.write();
+
+        assertThat(second.steps.events)
+                .filteredOn(event -> event.getKind().name().equals("DWELL"))
+                .hasSize(dwells)
+                .allMatch(event -> event.getSeq() == 2);
+    }
+
+    @Test
     void aRepeatAfterAMoveBackLeavesTheFleetsWritesAlone() {
         first.write(REPORT + 1);
         second.restore(first.backup());
