@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One space floods a store, in which another has a few events. */
 class ThinningTest {
@@ -88,6 +89,25 @@ class ThinningTest {
 
         assertOnlyTheFloodHasAGap();
         assertThat(store.bytes).isLessThan(SMALL.bytes());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K154: nothing holds a burst back while thinning is behind",
+            withExceptions = AssertionError.class)
+    void andStaysNearTheLimit() {
+        fill(10, 1, space -> false);
+
+        // The ledger lets 32 MiB wait for the lane, and these are 20.
+        for (int step = 1; step <= 200; step++) {
+            store.log(0).add(step(100, 0));
+            store.shareRoom(space -> false);
+            store.trim(snapshot, 0);
+        }
+        drain(jobs);
+        drain(sequels);
+
+        assertThat(store.bytes).isLessThan(2 * SMALL.bytes());
     }
 
     @ParameterizedTest(name = "with room for one copy: {0}")

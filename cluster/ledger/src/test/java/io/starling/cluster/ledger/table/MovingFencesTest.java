@@ -137,23 +137,23 @@ class MovingFencesTest {
     @CsvSource({"7, 0", "8, 1"})
     void oneThatTheFenceCameBackToGetsItsDwellThoughItMeetsThatLate(int atLevel, int dwells) {
         level = atLevel;
-        convoy.setDwellSeconds(20);
-        slowDownTheScan();
-        change(SECOND, moveTo(1));
-        IntStream.range(0, 10).forEach(i -> change(SECOND));
-        report("seq:1 lon:1 lat:1");
-        change(SECOND, moveTo(2));
-        IntStream.range(0, 25).forEach(i -> change(SECOND));
-
-        change(SECOND, moveTo(1));
-        change(SECOND, moveTo(2));
-        IntStream.range(0, 10).forEach(i -> change(10 * SECOND));
+        comeBackBriefly();
 
         assertThat(table.events).map(FenceEvent::getTime).isSorted();
         assertThat(table.events)
                 .hasSize(2 + dwells)
                 .filteredOn(event -> event.getKind() == FenceEvent.Kind.DWELL)
                 .hasSize(dwells);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K140: level 7 must give the events that 0.8.0 gives",
+            withExceptions = AssertionError.class)
+    void itGetsThatDwellBeforeTheUpgradeToo() {
+        comeBackBriefly();
+
+        assertThat(table.events).map(FenceEvent::getKind).contains(FenceEvent.Kind.DWELL);
     }
 
     @Test
@@ -170,6 +170,20 @@ class MovingFencesTest {
                     return fences.isSettled(Objects.requireNonNull(fences.named("convoy")));
                 }))
                 .isTrue();
+    }
+
+    private void comeBackBriefly() {
+        convoy.setDwellSeconds(20);
+        slowDownTheScan();
+        change(SECOND, moveTo(1));
+        IntStream.range(0, 10).forEach(i -> change(SECOND));
+        report("seq:1 lon:1 lat:1");
+        change(SECOND, moveTo(2));
+        IntStream.range(0, 25).forEach(i -> change(SECOND));
+
+        change(SECOND, moveTo(1));
+        change(SECOND, moveTo(2));
+        IntStream.range(0, 10).forEach(i -> change(10 * SECOND));
     }
 
     private void slowDownTheScan() {

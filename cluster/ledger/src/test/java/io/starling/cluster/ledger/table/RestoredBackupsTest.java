@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -274,6 +275,25 @@ class RestoredBackupsTest {
         assertThat(second.steps.events)
                 .extracting(event -> event.getId() + " " + event.getKind() + " " + event.getReason())
                 .containsExactly("own ENTER FENCE");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K139: a mark has its object judged at the place that the restore will replace",
+            withExceptions = AssertionError.class)
+    void aMarkDuringARestoreInventsNoVisit() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        first.write("id:'car' lon:9 lat:9 seq:2");
+        first.take(patientFence(), List.of());
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.write(claim("a"));
+        second.restore(later);
+        second.write();
+
+        assertThat(second.steps.events).isEmpty();
     }
 
     @Test
