@@ -25,6 +25,6 @@ On 0.8.0 the table failed four rows in Python, four in TypeScript and nine in Ja
 
 ## What is left
 
-- A pong waits for the live writes that had arrived before its ping. An answer does not: its node only checks that none was late when it answered. So another sender's write that was nearly late then can be up to twice the limit old when a slow answer is handed out. Closing that needs the node to say for how long its answer stays fresh.
-- The estimate for events forgives a tenth of the time that passes, since the cluster's clock may run slow. So a delay on the way that stays the same is forgiven after ten times its length. The client's own writes count in any case.
+- A pong waits for the live writes that had arrived before its ping. An answer does not: its node only checks that none was late when it answered. So another sender's write that was nearly late then can be up to twice the limit old when a slow answer is handed out. Closing that needs the node to say for how long its answer stays fresh: see [1155](1155-two-gaps-that-stay-in-the-clients.md).
+- The estimate for events forgives a tenth of the time that passes, so [pings](bugs/bug-late-61-slow-reader-stays-fresh.md) now bound it.
 - A Java listener that blocks can get the rest of a group of 128 results after they have turned stale. `isStale()` is right at any moment.

@@ -41,7 +41,7 @@ public final class EventStream implements AutoCloseable {
     private static final String SINCE = "since-";
 
     /** The pace of the cluster's time while it catches up with the voters' clocks. */
-    private static final double FASTEST_CLOCK = 1.05;
+    private static final double FASTEST_CLOCK = 1 + SnapshotTimes.CLOCK_DRIFT;
 
     /** It may also run slow by that much. The rest lets an estimate that is too early catch up. */
     private static final double MOST_TIME_PER_CLUSTER_TIME = 1.1;
@@ -49,6 +49,7 @@ public final class EventStream implements AutoCloseable {
     private final Loop loop;
     private final Calls calls;
     private final OwnWrites own;
+    private final SnapshotTimes times;
     private final String channel;
     private final long openedNanos;
     private final Set<Gateway> tried = new HashSet<>();
@@ -63,6 +64,7 @@ public final class EventStream implements AutoCloseable {
         this.loop = loop;
         this.calls = calls;
         this.channel = channel;
+        times = new SnapshotTimes(loop, calls);
         cursor = after;
         openedNanos = loop.now();
         attempt = new Attempt();
@@ -87,7 +89,8 @@ public final class EventStream implements AutoCloseable {
                 tried.clear();
                 attempt = new Attempt();
             } else if (news instanceof Timed timed) {
-                EventsFrame frame = own.judge(timed.frame, loop.now() - timed.leftNanos);
+                long ageNanos = Math.max(loop.now() - timed.leftNanos, times.ageNanos(timed.frame.getProgress()));
+                EventsFrame frame = own.judge(timed.frame, ageNanos);
                 if (!frame.getCursor().equals(cursor)) {
                     cursor = frame.getCursor();
                     attempt.stillNanos = 0;

@@ -7,6 +7,7 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.AnswerList;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.EventsFrame;
+import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a client's own writes count against all that it hands out. The gateway answers only when it is told to. */
 class OwnWritesTest extends TwoGateways {
@@ -183,6 +185,36 @@ class OwnWritesTest extends TwoGateways {
 
         assertThat(stale.subList(0, 5)).containsOnly(true);
         assertThat(stale.subList(5, 10)).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"108, 100", "100, 100", "100, 96"})
+    void framesTurnStaleOnlyIfTheirReaderFallsBehindTheCluster(int readEveryMs, int clockPercent)
+            throws InterruptedException {
+        long[] passedMs = {0};
+        first.onListFences = replies -> replyLast(
+                List.of(replies),
+                FenceList.newBuilder()
+                        .setSnapshot(passedMs[0] * 10 * clockPercent)
+                        .build());
+        EventStream events = connect(options(first).pinned(true)).fences().events("tolls", EventStream.OLDEST);
+        for (int frame = 1; frame <= 200; frame++) {
+            time.advance(readEveryMs);
+            passedMs[0] += readEveryMs;
+            readers.get(0)
+                    .onNext(EventsFrame.newBuilder()
+                            .setCursor("after-" + frame)
+                            .setProgress(frame * 1000L * clockPercent)
+                            .build());
+            time.settle();
+            boolean stale = events.next(Duration.ZERO).getStale();
+            time.settle();
+
+            long behindMs = passedMs[0] - 100L * frame;
+            if (behindMs < 400 || behindMs >= 500) {
+                assertThat(stale).as("%d ms behind", behindMs).isEqualTo(behindMs >= 500);
+            }
+        }
     }
 
     private void end(String outcome, long snapshot) {

@@ -24,11 +24,13 @@ import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.FenceResults;
 import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.ListMapsRequest;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
@@ -114,6 +116,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile Consumer<StreamObserver<AnswerList>> onQueryAll = parts -> {};
     final List<StreamObserver<MapInfo>> uploads = new CopyOnWriteArrayList<>();
     volatile ByteString uploaded = ByteString.EMPTY;
+    volatile Consumer<StreamObserver<FenceList>> onListFences = replies -> {};
     volatile Consumer<StreamObserver<FenceMembers>> onMembers = parts -> {};
     volatile BiConsumer<Subscriber, WatchOp> onWatchOp = (stream, op) -> {};
     volatile Consumer<StreamObserver<FenceResults>> onFences = replies -> {};
@@ -224,6 +227,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void events(EventsRequest request, StreamObserver<EventsFrame> frames) {
         onEvents.accept(request, frames);
+    }
+
+    @Override
+    public void listFences(ListFencesRequest request, StreamObserver<FenceList> replies) {
+        onListFences.accept(replies);
     }
 
     @Override
