@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that one usual partitioner puts all of a topic's keys where they lie. Kafka does not tell whether a topic grew
@@ -24,21 +25,20 @@ final class KeyPlaces {
         return firstEnds;
     }
 
-    /** Whether one of them explains this record and all that came here before it. */
+    /** Whether one of them explains this record and all that came here before it. One without a key must lie where its id would. */
     boolean explain(ConsumerRecord<byte[], byte[]> record) {
-        byte[] key = record.key();
+        byte[] key = record.key() == null ? idOf(record) : record.key();
         fitting.removeIf(each ->
-                key != null && each.partitionOf(key, firstEnds.size()) != record.partition() && isWrite(record));
+                key != null && each.partitionOf(key, firstEnds.size()) != record.partition() && idOf(record) != null);
         return !fitting.isEmpty();
     }
 
-    /** A bad record overtakes nothing, wherever it lies. */
-    private static boolean isWrite(ConsumerRecord<byte[], byte[]> record) {
+    /** Null for a bad record, which overtakes nothing, wherever it lies. */
+    private static byte @Nullable [] idOf(ConsumerRecord<byte[], byte[]> record) {
         try {
-            PolledBatch.toWrite(record);
-            return true;
+            return PolledBatch.toWrite(record).getIdBytes().toByteArray();
         } catch (BadInput setAside) {
-            return false;
+            return null;
         }
     }
 }

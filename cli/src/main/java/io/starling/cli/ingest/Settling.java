@@ -105,11 +105,10 @@ final class Settling {
         var keys = new KeyPlaces(ends);
         stretches.visit(from, ends, IsolationLevel.READ_UNCOMMITTED, record -> {
             if (!keys.explain(record)) {
-                throw refusal(
-                        layout,
-                        topic,
-                        "but may have had fewer, since no usual producer would put its keys where they are, as at offset %d of partition %d"
-                                .formatted(record.offset(), record.partition()));
+                String why = record.key() == null
+                        ? "and the record at offset %d of partition %d has no key. Key all records by their object's id"
+                        : "but may have had fewer, since no usual producer would put its keys where they are, as at offset %d of partition %d";
+                throw refusal(layout, topic, why.formatted(record.offset(), record.partition()));
             }
         });
         return keys;

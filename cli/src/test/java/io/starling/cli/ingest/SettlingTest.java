@@ -119,6 +119,24 @@ class SettlingTest {
     }
 
     @Test
+    void aNewGroupSeesThatAnObjectsRecordsWithoutKeysAreInSeveralPartitions() {
+        logs.forEach((partition, log) -> log.add(new ConsumerRecord<>(
+                "fixes", partition.partition(), 0, null, update("van", partition.partition() + 1))));
+
+        assertThatThrownBy(() -> settle(Map.of())).hasMessageContaining("has no key");
+    }
+
+    @Test
+    void recordsWithoutKeysMayLieWhereTheirIdsWould() throws IOException {
+        report(Partitioner.CRC32, 2);
+        logs.values()
+                .forEach(log -> log.replaceAll(keyed ->
+                        new ConsumerRecord<>("fixes", keyed.partition(), keyed.offset(), null, keyed.value())));
+
+        assertThat(settle(Map.of()).byTopicId()).containsValue(2);
+    }
+
+    @Test
     void aBadRecordMayLieAnywhere() throws IOException {
         logs.forEach((partition, log) ->
                 log.add(new ConsumerRecord<>("fixes", partition.partition(), 0, new byte[1], "hello".getBytes(UTF_8))));
@@ -209,8 +227,7 @@ class SettlingTest {
         seq++;
         for (int car = 0; car < CARS; car++) {
             byte[] key = ("car-" + car).getBytes(UTF_8);
-            byte[] value = ("{\"op\":\"update\",\"id\":\"car-" + car + "\",\"seq\":" + seq + ",\"lon\":1,\"lat\":1}")
-                    .getBytes(UTF_8);
+            byte[] value = update("car-" + car, seq);
             int number = partitioner.partitionOf(key, width);
             var log = logs.get(partition(number));
             log.add(new ConsumerRecord<>(
@@ -226,6 +243,10 @@ class SettlingTest {
                     new RecordHeaders(),
                     Optional.empty()));
         }
+    }
+
+    private static byte[] update(String id, long seq) {
+        return ("{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":" + seq + ",\"lon\":1,\"lat\":1}").getBytes(UTF_8);
     }
 
     private Widths settle(Map<String, Integer> promised) throws IOException {
