@@ -94,6 +94,21 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(stamps, [[70_000, 71_000], [70_250, 72_250], [70_500, 74_500]])
         self.assertEqual(dialed, {f"127.0.0.1:{server.port}"})
 
+    @unittest.expectedFailure  # The wait could keep an object's writes back for a minute after an outage.
+    async def test_a_mark_leaves_only_when_no_node_would_take_the_unknown_one_before_it(self):
+        async def serve(request):
+            if request.path in ("/readyz", "/v1/waiting", "/v1/waiting/writes"):
+                return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
+            stamps.append({name: int(request.headers[f"Starling-{name}"]) for name in ("Sent", "Deadline")})
+            return web.Response(status=502)
+
+        stamps = []
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        async with Starling(str(server.make_url("")), patience=30, retry_for=0) as starling:
+            await starling.write([MARK])
+            await starling.write([{"op": "mark", "id": "car", "drop": ["a"], "key": "2"}])
+        self.assertGreaterEqual(stamps[1]["Sent"], stamps[0]["Deadline"])
+
     async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
         self.replies = [["applied"], ["applied", "conflict"]]
         marks = [{**MARK, "id": id} for id in "abc"]

@@ -101,6 +101,17 @@ test("each attempt has the cluster's time, and longer to arrive", async () => {
   );
 });
 
+// Expected to fail: the wait could keep an object's writes back for a minute after an outage.
+test('a mark leaves only when no node would take the unknown one before it', { todo: true }, async (context) => {
+  [replies, requests] = [[null, ['applied']], []];
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
+  context.after(() => client.close());
+  await client.write([MARK]);
+  await client.write([{ op: 'mark', id: 'car', drop: ['a'], key: '2' }]);
+  const [unknown, next] = requests.map(({ headers }) => headers);
+  assert.ok(Number(next['starling-sent']) >= Number(unknown['starling-deadline']));
+});
+
 test('the rest of a short reply goes to the next node', async () => {
   [replies, requests] = [[['applied'], ['applied', 'conflict']], []];
   const marks = ['a', 'b', 'c'].map((id) => ({ ...MARK, id }));
