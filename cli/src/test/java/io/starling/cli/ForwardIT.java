@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where forwarders begin, and which place each keeps. */
 class ForwardIT extends EndToEnd {
@@ -108,15 +109,39 @@ class ForwardIT extends EndToEnd {
 
     @Test
     void aPlaceThatAnEarlierReleaseHasSavedGoesToOneForwarder() throws Exception {
-        String url = forward.substring(forward.indexOf("http://")) + "/an";
-        String former = "taxis-webhook-%08x".formatted(("taxis " + url).hashCode());
         arrive("first");
-        starling.run(forward + "/an --until-caught-up --name " + former);
+        starling.run(forward + "/an --until-caught-up --name " + formerName());
         arrive("second");
 
         assertThat(starling.run(forward + "/an --until-caught-up")).contains("Delivered 1 events");
         assertThat(starling.run(forward + "/c0 --until-caught-up")).contains("Delivered 2 events");
         assertThat(starling.run(forward + "/an --until-caught-up")).contains("Delivered 0 events");
+    }
+
+    @Test
+    void aNewTargetLeavesThatPlaceToItsOwnerWhoStillRuns() throws Exception {
+        arrive("first");
+        starling.run(forward + "/an --until-caught-up --name " + formerName());
+        Process owner = starling.start(forward + "/an --name " + formerName());
+        arrive("second");
+        posts.acquire(2);
+
+        assertThat(starling.run(forward + "/c0 --until-caught-up")).contains("Delivered 2 events");
+
+        owner.destroy();
+        owner.waitFor();
+        assertThat(starling.run(forward + "/an --until-caught-up")).contains("Delivered 0 events");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A place of 0.8.0 does not say which of the targets with its name it belongs to",
+            withExceptions = AssertionError.class)
+    void orWhoIsStopped() throws Exception {
+        arrive("first");
+        starling.run(forward + "/an --until-caught-up --name " + formerName());
+
+        assertThat(starling.run(forward + "/c0 --until-caught-up")).contains("Delivered 1 events");
     }
 
     @Test
@@ -130,6 +155,12 @@ class ForwardIT extends EndToEnd {
 
         assertThat(running.waitFor(2, TimeUnit.MINUTES)).as(starling.output()).isTrue();
         assertThat(running.exitValue()).isEqualTo(1);
+    }
+
+    /** What 0.8.0 called the forwarders to both /an and /c0. */
+    private String formerName() {
+        String url = forward.substring(forward.indexOf("http://")) + "/an";
+        return "taxis-webhook-%08x".formatted(("taxis " + url).hashCode());
     }
 
     private void arrive(String id) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarding {
     private static final Duration WAIT = Duration.ofSeconds(5);
     private static final long SAVE_NANOS = SECONDS.toNanos(1);
+    private static final int SAVES_AWAITED = 3;
     private static final long FIRST_PAUSE_MS = 100;
     private static final long LONGEST_PAUSE_MS = 5_000;
 
@@ -65,9 +66,11 @@ public final class Forwarding {
 
     /**
      * Moves the place that is stored under the former name, once, so that no other target of that name finds it. Nothing is
-     * delivered between the two steps, so equal cursors show a move that was interrupted.
+     * delivered between the two steps, so equal cursors show a move that was interrupted. A place that is still being saved is
+     * another process's, and so may be another target's.
      */
-    public static void rename(Fences fences, DefaultName names, String channel, Consumer<String> log) {
+    public static void rename(Fences fences, DefaultName names, String channel, Consumer<String> log)
+            throws InterruptedException {
         Forwarder former = stored(fences, names.former())
                 .filter(each -> !each.getRetired() && each.getChannel().equals(channel))
                 .orElse(null);
@@ -76,6 +79,11 @@ public final class Forwarding {
         }
         Optional<Forwarder> present = stored(fences, names.present());
         if (present.isEmpty()) {
+            NANOSECONDS.sleep(SAVES_AWAITED * SAVE_NANOS);
+            if (!stored(fences, names.former()).equals(Optional.of(former))) {
+                log.accept("Another process forwards as " + names.former() + ", so its place is not taken over.");
+                return;
+            }
             saveOnce(fences, former.toBuilder().setName(names.present()), "renamed");
         }
         if (present.orElse(former).getCursor().equals(former.getCursor())) {

@@ -132,7 +132,7 @@ public final class ForwardCommand implements Callable<Integer> {
         return topic == null ? channel : topic;
     }
 
-    private String name(Fences fences) throws IOException {
+    private String name(Fences fences) throws IOException, InterruptedException {
         if (name != null) {
             return name;
         }
