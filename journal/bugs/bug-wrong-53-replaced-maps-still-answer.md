@@ -14,3 +14,19 @@ The same gap let such a gateway say that a map which had just been put did not e
 **Cost.** The other watches of that stream connect again too.
 
 **Test.** In `MapsThroughFaultsTest`, the two that begin with `aGatewayThat`, and `aStreamEndsIfItsGatewayCannotTakeTheNewMap`. All failed before.
+
+## The rest: lists and backups
+
+**Found by** the independent test of the fixes of maps, run by a model.
+
+**How it showed.** A node that woke from a pause listed the map that a put had replaced. A backup took its names from the same list, unchecked.
+
+**Cause.** Both went by the polls alone, and one that was held up renewed the trust in them.
+
+**Fix.** Both go by the newer of the catalogs that cuts and polls have brought. A list needs the lease that "there is no such map" needs. An export reads the names at its first part, when its read barrier has passed.
+
+**Rejected.** To refuse a list while the polls are behind the cuts, which they are for a moment in every put.
+
+**Cost.** A node that has had no cut for 1.5 s answers a list with 503.
+
+**Test.** `MapsThroughFaultsTest.aGatewayThatWasCutOffOverAPutNeverListsTheMapBefore`, and `ExportedMapsTest`.

@@ -11,6 +11,13 @@ import java.util.function.Consumer;
 
 /** The road maps of a made-up gateway. */
 final class NoMaps implements MapPort {
+    volatile List<MapInfo> known = List.of();
+
+    @Override
+    public MapPort named(String space, long made) {
+        return this;
+    }
+
     @Override
     public MapPort forRequest(String id) {
         return this;
@@ -28,7 +35,7 @@ final class NoMaps implements MapPort {
 
     @Override
     public List<MapInfo> known() {
-        return List.of();
+        return known;
     }
 
     @Override

@@ -81,6 +81,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile long answerHeldBytes;
     volatile String complaint = "";
     volatile Runnable onGet = () -> {};
+    volatile Runnable onExportPart = () -> {};
     volatile Runnable onWatch = () -> {};
     volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
@@ -233,6 +234,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         return new Export() {
             @Override
             public void next(Reply<ExportPart> reply) {
+                onExportPart.run();
                 reply.done(ExportPart.getDefaultInstance());
             }
 

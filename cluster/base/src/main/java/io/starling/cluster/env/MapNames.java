@@ -20,17 +20,17 @@ public final class MapNames {
     private record Name(int space, String name) {}
 
     private volatile Map<Name, Long> hashes = Map.of();
-    private volatile long version;
+    private volatile MapCatalog catalog = MapCatalog.getDefaultInstance();
     private volatile OptionalLong askedNanos = OptionalLong.empty();
 
-    public synchronized void onCommitted(MapCatalog catalog) {
-        if (catalog.getVersion() > version) {
-            hashes = catalog.getEntriesList().stream()
+    public synchronized void onCommitted(MapCatalog next) {
+        if (next.getVersion() > version()) {
+            hashes = next.getEntriesList().stream()
                     .filter(MapEntry::hasFile)
                     .collect(Collectors.toUnmodifiableMap(
                             entry -> new Name(entry.getSpace(), entry.getName()),
                             entry -> entry.getFile().getHash()));
-            version = catalog.getVersion();
+            catalog = next;
         }
     }
 
@@ -45,7 +45,11 @@ public final class MapNames {
     }
 
     public long version() {
-        return version;
+        return catalog.getVersion();
+    }
+
+    public MapCatalog catalog() {
+        return catalog;
     }
 
     /** Whether what is looked up after this call has every change that has been acknowledged, even without a read barrier. */

@@ -11,9 +11,12 @@ import java.util.function.Consumer;
 
 /**
  * The road maps of one space. Any thread may call it, with valid names. A change whose {@code seen} is not 0 is
- * {@linkplain Reply#outdated outdated} if the name has changed after that version.
+ * {@linkplain Reply#outdated outdated} if the name has changed after that version, or the space was made after it.
  */
 public interface MapPort {
+    /** The same port for a space that may have had forerunners of its name, before the snapshot {@code made}. */
+    MapPort named(String space, long made);
+
     /** The same port for one request, of whose copies only the first changes anything. Its id may be empty. */
     MapPort forRequest(String id);
 
@@ -22,7 +25,7 @@ public interface MapPort {
 
     void list(Reply<MapList> reply);
 
-    /** By name, as the node last knew them. */
+    /** By name, as the node last knew them. That is current for a read whose barrier has passed. */
     List<MapInfo> known();
 
     /** Replies likewise, with whether there was such a map. */

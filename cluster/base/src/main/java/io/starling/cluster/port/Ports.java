@@ -23,4 +23,9 @@ public record Ports(
             fences.change(ops, seen != 0 ? seen : spaces.snapshotAt(stamp), reply);
         }
     }
+
+    /** What a change of a map has seen. One that is stamped before its space was made has seen only the oldest version. */
+    public long seenOfMaps(long own, Stamp stamp) {
+        return own == 0 && stamp.sentMs() > 0 && writes.mayPrecedeSpace(stamp) ? 1 : own;
+    }
 }

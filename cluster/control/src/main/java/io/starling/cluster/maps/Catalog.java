@@ -74,7 +74,7 @@ final class Catalog {
     }
 
     Catalog with(MapEntry wish, long snapshot) {
-        long version = Math.max(snapshot, Math.max(version(), 1) + 1);
+        long version = Math.max(snapshot, Math.max(version(), Math.max(wish.getVersion(), 1)) + 1);
         List<MapEntry> entries = new ArrayList<>(stored.getEntriesList());
         entries.remove(entry(wish.getSpace(), wish.getName()));
         entries.add(wish.toBuilder().clearRequest().setVersion(version).build());

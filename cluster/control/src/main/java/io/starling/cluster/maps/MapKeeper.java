@@ -72,7 +72,7 @@ public final class MapKeeper {
 
     /** Any thread may call it. */
     public MapPort of(int space) {
-        return new SpaceMaps(this, space, "");
+        return new SpaceMaps(this, space, "", 0, "");
     }
 
     /** Has the maps of deleted spaces deleted too. Any thread may call it. */
@@ -158,7 +158,7 @@ public final class MapKeeper {
         return orders;
     }
 
-    /** Whether the catalog has every change that has been acknowledged. */
+    /** Whether a poll has come lately. It may have been held up, so only {@link MapNames#isCurrent} is proof. */
     boolean isCurrent() {
         OptionalLong confirmed = confirmedNanos;
         return confirmed.isPresent() && env.nanos() - confirmed.getAsLong() < CURRENT_NANOS;

@@ -12,6 +12,8 @@ import io.starling.cluster.wire.MapReport;
 import io.starling.cluster.wire.MapSpread;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -20,8 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The leader's part: tells the members where to fetch the files that they lack, grants wishes, and says what is short of copies. */
@@ -202,8 +206,35 @@ public final class MapPlanner {
             copies.troubled()
                     .ifPresent(member -> spread.told.setRefusal("Two disks must have the map, and " + member.name()
                             + " cannot take it: " + copies.troubleOf(member) + "."));
+            return false;
         }
-        return safe;
+        // To put the same file again can only mend.
+        Optional<Member> needed =
+                catalog.entry(wish.getSpace(), wish.getName()).getFile().equals(wish.getFile())
+                        ? Optional.empty()
+                        : hostOfBoxWithout(copies);
+        needed.ifPresent(member -> spread.told.setRefusal("Each region needs a host that has the map, and "
+                + member.name() + " cannot take it: " + copies.troubleOf(member) + "."));
+        return needed.isEmpty();
+    }
+
+    /** A member that lacks the file, and serves a box whose twins lack it too. */
+    private Optional<Member> hostOfBoxWithout(Copies copies) {
+        Set<String> holders = copies.holders().stream().map(Member::name).collect(Collectors.toSet());
+        Set<String> needed = configuration.regions().stream()
+                .map(RegionRecord::getRegion)
+                .filter(region -> region.getPhase() == Region.Phase.SERVING)
+                .collect(Collectors.groupingBy(
+                        Region::getBounds,
+                        Collectors.mapping(region -> region.getOwner().getNode(), Collectors.toSet())))
+                .values()
+                .stream()
+                .filter(owners -> owners.stream().noneMatch(holders::contains))
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
+        return copies.lacking().stream()
+                .filter(member -> needed.contains(member.name()))
+                .findFirst();
     }
 
     private Spread spread(MapFile file, List<Member> members, long nowNanos) {

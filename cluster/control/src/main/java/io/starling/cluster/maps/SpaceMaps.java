@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.MapList;
 import io.starling.cluster.env.Level;
-import io.starling.cluster.env.MapNames;
 import io.starling.cluster.port.MapPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.MapCatalog;
 import io.starling.cluster.wire.MapEntry;
 import io.starling.cluster.wire.MapFile;
 import io.starling.model.BadInput;
@@ -25,45 +25,66 @@ import org.jspecify.annotations.Nullable;
 final class SpaceMaps implements MapPort {
     static final String NOT_CURRENT =
             "The node has not heard of its cluster's maps lately. Try again, or try another node.";
+    private static final String OLDER_THAN_SPACE = "This call may have been sent before its space was made."
+            + " Read the list of maps, and call again with its version as `seen`.";
     private static final int MOST_UPLOADS = 4;
 
     private final MapKeeper keeper;
     private final int space;
+    private final String spaceName;
+    private final long made;
     private final String requestId;
 
-    SpaceMaps(MapKeeper keeper, int space, String requestId) {
+    SpaceMaps(MapKeeper keeper, int space, String spaceName, long made, String requestId) {
         this.keeper = keeper;
         this.space = space;
+        this.spaceName = spaceName;
+        this.made = made;
         this.requestId = requestId;
     }
 
     @Override
+    public MapPort named(String name, long madeAt) {
+        return new SpaceMaps(keeper, space, name, madeAt, requestId);
+    }
+
+    @Override
     public MapPort forRequest(String id) {
-        return new SpaceMaps(keeper, space, id);
+        return new SpaceMaps(keeper, space, spaceName, made, id);
     }
 
     @Override
     public Upload put(String name, long seen, Reply<MapInfo> reply, Consumer<String> onInvalid) {
         var put = new Put(wishFor(name, seen), reply, onInvalid);
-        keeper.env.execute(put::begin);
+        if (precedesSpace(seen)) {
+            reply.outdated(OLDER_THAN_SPACE);
+        } else {
+            keeper.env.execute(put::begin);
+        }
         return put;
     }
 
     @Override
     public void list(Reply<MapList> reply) {
-        if (!keeper.isCurrent()) {
+        if (!isCurrent()) {
             reply.unavailable(NOT_CURRENT);
             return;
         }
-        long version = Math.max(1, keeper.catalog().version());
-        reply.done(MapList.newBuilder().setVersion(version).addAllMaps(known()).build());
+        MapCatalog catalog = newest();
+        reply.done(MapList.newBuilder()
+                .setVersion(versionOf(catalog))
+                .addAllMaps(mapsOf(catalog))
+                .build());
     }
 
     @Override
     public List<MapInfo> known() {
-        return keeper.catalog()
-                .maps()
-                .filter(entry -> entry.getSpace() == space)
+        return mapsOf(newest());
+    }
+
+    private List<MapInfo> mapsOf(MapCatalog catalog) {
+        return catalog.getEntriesList().stream()
+                .filter(entry -> entry.hasFile() && entry.getSpace() == space)
                 .sorted(Comparator.comparing(MapEntry::getName))
                 .map(this::describe)
                 .toList();
@@ -72,6 +93,10 @@ final class SpaceMaps implements MapPort {
     /** An absent map is deleted too, since a put of it may be on its way. */
     @Override
     public void delete(String name, long seen, Reply<Boolean> reply) {
+        if (precedesSpace(seen)) {
+            reply.outdated(OLDER_THAN_SPACE);
+            return;
+        }
         MapEntry wish = identified(wishFor(name, seen));
         keeper.env.execute(() -> {
             boolean existed = keeper.catalog().entry(space, name).hasFile();
@@ -84,10 +109,8 @@ final class SpaceMaps implements MapPort {
 
     @Override
     public Optional<RoadMap> find(String name) {
-        MapNames names = keeper.env.maps().names;
-        // The cuts of release 0.8.0 bring no catalog, so the polls must be current too.
-        boolean current = names.isCurrent(keeper.env.nanos()) && keeper.isCurrent();
-        OptionalLong hash = names.hashOf(space, name);
+        boolean current = isCurrent();
+        OptionalLong hash = keeper.env.maps().names.hashOf(space, name);
         if (hash.isEmpty() && current) {
             throw new BadInput(MapRules.unknown(name));
         }
@@ -99,21 +122,43 @@ final class SpaceMaps implements MapPort {
         return keeper.env.maps().names.hashOf(space, name).equals(OptionalLong.of(hash));
     }
 
+    /** The cuts of release 0.8.0 bring no catalog, so the polls must be current too. */
+    private boolean isCurrent() {
+        return keeper.env.maps().names.isCurrent(keeper.env.nanos()) && keeper.isCurrent();
+    }
+
+    /** Of those that the cuts and the polls have brought. */
+    private MapCatalog newest() {
+        MapCatalog ofCuts = keeper.env.maps().names.catalog();
+        MapCatalog ofPolls = keeper.catalog().stored();
+        return ofCuts.getVersion() > ofPolls.getVersion() ? ofCuts : ofPolls;
+    }
+
+    /** So what was read in a forerunner of the space is older than anything that is read in it. */
+    private long versionOf(MapCatalog catalog) {
+        return Math.max(Math.max(1, made), catalog.getVersion());
+    }
+
+    /** The lists of release 0.8.0 may have a version from before their space. */
+    private boolean precedesSpace(long seen) {
+        return seen > 0 && seen < made && keeper.env.level().current() >= Level.EIGHT;
+    }
+
     /** No acknowledged change that a caller has seen is newer than what this node knew when the call arrived. */
     private MapEntry.Builder wishFor(String name, long seen) {
-        long known = Math.max(1, keeper.catalog().version());
+        long known = versionOf(newest());
         return MapEntry.newBuilder()
                 .setSpace(space)
                 .setName(name)
                 .setVersion(seen <= 0 ? known : Math.min(seen, known));
     }
 
-    /** Another call that reuses the id is not taken for a copy. */
+    /** Another call that reuses the id is not taken for a copy. A copy is known even if its space has been made again. */
     private MapEntry identified(MapEntry.Builder wish) {
         if (requestId.isEmpty() || keeper.env.level().current() < Level.EIGHT) {
             return wish.build();
         }
-        String call = space + "/" + wish.getName() + "/" + wish.getFile().getHash() + "/" + requestId;
+        String call = spaceName + "/" + wish.getName() + "/" + wish.getFile().getHash() + "/" + requestId;
         return wish.setRequest(RequestIds.hash(call)).build();
     }
 

@@ -48,7 +48,7 @@ public final class SpaceGateway implements SpacePort {
         this.queries = queries;
         this.admin = admin;
         accounts = writes.spaces().accounts;
-        ofDefault = ports(SpacePrefix.DEFAULT, writes, queries);
+        ofDefault = ports(SpacePrefix.DEFAULT, SpaceRules.DEFAULT, writes, queries);
         admin.followSpaces(accounts::isDeleted);
         queries.atlas.follow(admin::maps);
     }
@@ -64,6 +64,7 @@ public final class SpaceGateway implements SpacePort {
                         ? ofDefault
                         : ports(
                                 account.number,
+                                name,
                                 new SpaceWrites(writes, account, admin),
                                 new SpaceQueries(queries, account, this)));
     }
@@ -169,8 +170,8 @@ public final class SpaceGateway implements SpacePort {
                 : Optional.of(queries.unready().map(Unready::reason).orElse(NOT_CURRENT));
     }
 
-    private Ports ports(int space, WritePort ownWrites, QueryPort regions) {
-        MapPort maps = admin.maps(space);
+    private Ports ports(int space, String name, WritePort ownWrites, QueryPort regions) {
+        MapPort maps = admin.maps(space).named(name, ownWrites.made());
         return new Ports(
                 ownWrites,
                 new CentredQueries(new RoadQueries(regions, maps), queries),

@@ -4,11 +4,15 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.MapInfo;
 import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.Space;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.state.Configuration;
 import io.starling.model.BadInput;
@@ -57,6 +61,8 @@ class MapsThroughFaultsTest {
         });
         world.network().heal();
         askFor(away, 2_000);
+        // An export names these.
+        assertThat(at(away).maps().known()).extracting(MapInfo::getHash).containsOnly(hash(SECOND));
         var riders = new Riders(taxis, at(away), 3, true);
         assertThat(taxis.check()).containsExactly(hash(SECOND));
         assertThat(riders.answered()).isEqualTo(3);
@@ -100,6 +106,83 @@ class MapsThroughFaultsTest {
             assertThat(maps(at(node))).hasSize(node.equals("a") ? 0 : 1);
             assertThat(taxis.put(at(node), SECOND)).isEqualTo("done");
         }
+    }
+
+    @Test
+    void aLateCopyOfACallChangesNothingInASpaceThatWasMadeAgain() {
+        start(3);
+        Ports former = putSpace("a", "taxis");
+        long seen = cluster.nodes.ask(former.maps()::list).orElseThrow().getVersion();
+        var stamp = new Stamp(former.writes().stampTime(), 0);
+        assertThat(former.seenOfMaps(0, stamp)).isZero();
+        List<String> first = taxis.beginPut(former.maps().forRequest("put"), Taxis.MAP, 0, taxis.know(FIRST));
+        world.runFor(millis(2_000));
+        assertThat(first).containsExactly("done");
+        var deletion = DeleteSpaceRequest.newBuilder().setName("taxis").build();
+        cluster.nodes.<Boolean>ask(reply -> at("a").spaces().delete(deletion, reply));
+        world.runFor(millis(1_000));
+        Ports remade = putSpace("b", "taxis");
+
+        taxis.beginPut(remade.maps().forRequest("put"), Taxis.MAP, 0, taxis.know(FIRST));
+        world.runFor(millis(2_000));
+        assertThat(maps(remade)).isEmpty();
+        assertThat(taxis.put(remade, Taxis.MAP, seen, taxis.know(FIRST))).contains("before its space was made");
+        assertThat(maps(remade)).isEmpty();
+
+        long fresh = cluster.nodes.ask(remade.maps()::list).orElseThrow().getVersion();
+        assertThat(taxis.put(remade, Taxis.MAP, fresh, taxis.know(SECOND))).isEqualTo("done");
+        assertThat(taxis.put(remade, Taxis.MAP, fresh, taxis.know(FIRST))).contains("Another call has put");
+        assertThat(cluster.nodes.<Boolean>ask(
+                        reply -> remade.maps().delete(Taxis.MAP, remade.seenOfMaps(0, stamp), reply)))
+                .isEmpty();
+        assertThat(maps(remade)).extracting(MapInfo::getHash).containsExactly(hash(SECOND));
+    }
+
+    @Test
+    void aGatewayThatWasCutOffOverAPutNeverListsTheMapBefore() {
+        start(3);
+        assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
+        String leader = status("a").getLeader();
+        String away = leader.equals("a") ? "b" : "a";
+        long before = cluster.nodes.ask(at(away).maps()::list).orElseThrow().getVersion();
+        world.network().isolate(List.of(away));
+        assertThat(taxis.put(at(leader), SECOND)).isEqualTo("done");
+        // The polls are as those that were on their way.
+        world.network().tap((from, to, message) -> {
+            if (!to.node().equals(away) || !message.getMember().hasPoll()) {
+                return message;
+            }
+            var early = message.toBuilder();
+            early.getMemberBuilder().getPollBuilder().getMapsBuilder().clear().setVersion(before);
+            return early.build();
+        });
+        world.network().heal();
+        List<String> listed = new ArrayList<>();
+        for (int step = 0; step < 1_000; step++) {
+            at(away).maps().list(Reply.of(list -> listed.add(list.getMaps(0).getHash()), refusal -> {}));
+            world.runFor(millis(3));
+        }
+        assertThat(listed).containsOnly(hash(SECOND));
+    }
+
+    @Test
+    void aPutThatNoHostOfARegionCanHoldChangesNothing() {
+        start(5);
+        assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
+        List<RegionStatus> regions = status("a").getRegionsList();
+        RegionStatus box = regions.get(0);
+        List<String> hosts = regions.stream()
+                .filter(region -> region.getWest() == box.getWest() && region.getSouth() == box.getSouth())
+                .map(RegionStatus::getOwner)
+                .toList();
+        hosts.forEach(this::leaveRoomOnlyForSmallMaps);
+        String gateway = cluster.names.stream()
+                .filter(Predicate.not(hosts::contains))
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(taxis.put(at(gateway), LARGE)).contains("Each region needs a host that has the map");
+        assertThat(taxis.askAndCheck(at(gateway))).containsExactly(hash(FIRST));
     }
 
     @Test

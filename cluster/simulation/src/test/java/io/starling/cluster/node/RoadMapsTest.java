@@ -104,6 +104,7 @@ class RoadMapsTest {
             taxis.drive(at("a"), 50);
             world.runFor(millis(20));
         }
+        assertThat(riders.answered()).isEqualTo(10);
         assertThat(riders.maps()).containsExactly(hash(FIRST));
         riders.backlogBytes = 0;
         assertThat(taxis.check()).containsExactly(hash(FIRST), hash(SECOND));

@@ -1,5 +1,6 @@
 package io.starling.server.api.grpc;
 
+import com.google.common.base.Suppliers;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
@@ -8,6 +9,7 @@ import io.starling.cluster.port.WritePort;
 import io.starling.model.SpaceRules;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An export, which asks the ledger for a part only when the client has room for it. The last part is empty. */
@@ -15,7 +17,9 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     private final AtomicBoolean wantsPart = new AtomicBoolean();
     private volatile WritePort.@Nullable Export export;
-    private volatile List<MapInfo> maps = List.of();
+
+    /** Read at the first part, when the read barrier of the export has passed. */
+    private volatile Supplier<List<MapInfo>> maps = List::of;
 
     ExportCall(Start start) {
         super(start);
@@ -24,7 +28,8 @@ final class ExportCall extends SingleCall<ExportRequest> {
     @Override
     void answer(ExportRequest request) {
         boolean all = request.getAllSpaces() && scope.spansAll();
-        maps = all ? scope.ports.spaces().allMaps() : scope.ports.maps().known();
+        maps = Suppliers.memoize(
+                () -> all ? scope.ports.spaces().allMaps() : scope.ports.maps().known())::get;
         export = all ? scope.ports.spaces().exportAll() : scope.ports.writes().export();
         wantsPart.set(true);
         drained();
@@ -47,8 +52,9 @@ final class ExportCall extends SingleCall<ExportRequest> {
     }
 
     private void sendPart(ExportPart part) {
+        List<MapInfo> named = maps.get();
         if (Exports.isLast(part)) {
-            ExportPart.Builder last = part.toBuilder().addAllMaps(maps);
+            ExportPart.Builder last = part.toBuilder().addAllMaps(named);
             send((scope.space.equals(SpaceRules.DEFAULT) ? last : last.setSpace(scope.space)).build());
             finish();
         } else {

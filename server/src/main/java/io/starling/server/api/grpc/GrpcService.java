@@ -263,7 +263,8 @@ public final class GrpcService {
 
     private static void deleteMap(DeleteMapRequest request, Call<?> call) {
         MapRules.checkName(request.getName());
-        call.scope.ports.maps().delete(request.getName(), request.getSeen(), call.reply(existed -> {
+        long seen = call.scope.ports.seenOfMaps(request.getSeen(), call.stamp());
+        call.scope.ports.maps().delete(request.getName(), seen, call.reply(existed -> {
             if (existed) {
                 answer(call, DeleteMapReply.getDefaultInstance());
             } else {

@@ -29,7 +29,7 @@ final class PutMapCall extends Call<MapPiece> {
                     .maps()
                     .put(
                             piece.getName(),
-                            piece.getSeen(),
+                            scope.ports.seenOfMaps(piece.getSeen(), stamp()),
                             reply(map -> {
                                 send(map);
                                 finish();

@@ -45,10 +45,11 @@ final class MapCalls {
         MapRules.checkName(name);
         long seen = UrlParameters.whole(exchange.request, UrlParameters.SEEN);
         MapPort maps = portFor(exchange, seen);
+        long dated = dated(exchange, seen);
         LateCopies.unlessSeen(
                 seen,
                 exchange,
-                () -> maps.delete(name, seen, exchange.reply(existed -> {
+                () -> maps.delete(name, dated, exchange.reply(existed -> {
                     if (!existed) {
                         throw new Refusal(HttpResponseStatus.NOT_FOUND, MapRules.unknown(name));
                     }
@@ -61,6 +62,10 @@ final class MapCalls {
         String id = Repeats.idOf(exchange.request);
         QueryRules.checkCall(seen, id);
         return exchange.ports().maps().forRequest(seen == 0 ? id : "");
+    }
+
+    private static long dated(Exchange exchange, long seen) {
+        return exchange.ports().seenOfMaps(seen, StampHeaders.read(exchange.request.headers()));
     }
 
     private static void answer(Exchange exchange, Message message) throws IOException {
@@ -84,7 +89,7 @@ final class MapCalls {
             upload = portFor(exchange, seen)
                     .put(
                             name,
-                            seen,
+                            dated(exchange, seen),
                             exchange.reply(map -> answer(exchange, map)),
                             error -> exchange.run(() -> {
                                 throw new BadInput(error);
