@@ -58,6 +58,9 @@ final class Extract {
     private final Long2LongOpenHashMap places = new Long2LongOpenHashMap();
 
     private final Long2IntOpenHashMap nodeVersions = new Long2IntOpenHashMap();
+    /** The versions of ways that are no roads, but may have been. */
+    private final Long2IntOpenHashMap otherWayVersions = new Long2IntOpenHashMap();
+
     private final Long2ObjectOpenHashMap<Map<String, String>> barriers = new Long2ObjectOpenHashMap<>();
     private final Interner<String> texts = Interners.newStrongInterner();
     private final Interner<Map<String, String>> tagSets = Interners.newStrongInterner();
@@ -71,6 +74,8 @@ final class Extract {
     static Extract read(Path file) throws IOException {
         var extract = new Extract();
         ExtractFile.read(file, extract);
+        extract.otherWayVersions.clear();
+        extract.otherWayVersions.trim();
         extract.readsNodes = true;
         ExtractFile.read(file, extract);
         if (!extract.ways.isEmpty() && extract.places.values().longStream().allMatch(place -> place == NOWHERE)) {
@@ -138,7 +143,12 @@ final class Extract {
         if (known != null && (way.version > known.version || way.deleted)) {
             ways.remove(way.id);
         }
-        if (!way.tags.containsKey("highway") || (known != null && way.version < known.version)) {
+        if (!way.tags.containsKey("highway")) {
+            if (way.version > 1) {
+                otherWayVersions.mergeInt(way.id, way.version, Math::max);
+            }
+            return;
+        } else if (way.version < (known == null ? otherWayVersions.get(way.id) : known.version)) {
             return;
         } else if (nodes.length == 0) {
             throw BadInput.of(

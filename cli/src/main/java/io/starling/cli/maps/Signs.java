@@ -22,6 +22,9 @@ final class Signs {
     private static final Set<String> BOTH = Set.of("no", "false", "0", "alternating");
     private static final String REVERSIBLE = "reversible";
 
+    /** Older keys for what {@code restriction:conditional} says. */
+    private static final Set<String> TIMES = Set.of("hour_on", "day_on", "date_on");
+
     private static final List<String> CYCLEWAYS =
             List.of("cycleway", "cycleway:left", "cycleway:right", "cycleway:both");
     private static final Pattern SIDED_ACCESS =
@@ -64,6 +67,10 @@ final class Signs {
         return !barrier.isEmpty() && stock.blocks(barrier);
     }
 
+    static boolean isGate(Map<String, String> barrier) {
+        return barrier.getOrDefault("barrier", "").endsWith("gate");
+    }
+
     /** As against a driveway, a track or a path. */
     static boolean isStreet(Way way) {
         return STREET.matcher(way.tags().getOrDefault("highway", "")).matches();
@@ -71,6 +78,9 @@ final class Signs {
 
     /** Such as {@code no_left_turn}, or empty unless the relation binds this traveller at all hours. */
     String restriction(Map<String, String> tags) {
+        if (!Collections.disjoint(tags.keySet(), TIMES)) {
+            return "";
+        }
         String type = tags.getOrDefault("type", "");
         List<String> excepted = Splitter.onPattern("[;,]").trimResults().splitToList(tags.getOrDefault("except", ""));
         // Whoever is not in a car may get off and push, so only a sign that names them counts.

@@ -14,6 +14,7 @@ import com.graphhopper.routing.ev.State;
 import com.graphhopper.routing.util.AreaIndex;
 import com.graphhopper.routing.util.CustomArea;
 import com.graphhopper.routing.util.EncodingManager;
+import com.graphhopper.routing.util.FerrySpeedCalculator;
 import com.graphhopper.routing.util.OSMParsers;
 import com.graphhopper.routing.util.parsers.AbstractAccessParser;
 import com.graphhopper.routing.weighting.Weighting;
@@ -86,6 +87,9 @@ final class StockRules {
     Verdict judge(long id, Map<String, String> tags, long place) {
         var way = new ReaderWay(0);
         tags.forEach(way::setTag);
+        if (FerrySpeedCalculator.isFerry(way)) {
+            return new Verdict(0, 0, false);
+        }
         // The only rule that depends on the country. Its borders take long to load.
         way.setTag("country", way.hasTag("highway", "bridleway") && isInGermany(place) ? Country.DEU : Country.MISSING);
         edge.setFlags(values.createEdgeFlags());
@@ -93,8 +97,8 @@ final class StockRules {
                 edge.getEdge(), graph.getEdgeAccess(), way, routes.getOrDefault(id, parsers.createRelationFlags()));
         RoadEnvironment around = edge.get(values.getEnumEncodedValue(RoadEnvironment.KEY, RoadEnvironment.class));
         return new Verdict(
-                around == RoadEnvironment.FERRY ? 0 : pace(false),
-                around == RoadEnvironment.FERRY ? 0 : pace(true),
+                pace(false),
+                pace(true),
                 edge.get(values.getEnumEncodedValue(RoadClass.KEY, RoadClass.class)) != RoadClass.MOTORWAY
                         && around != RoadEnvironment.TUNNEL
                         && around != RoadEnvironment.BRIDGE);

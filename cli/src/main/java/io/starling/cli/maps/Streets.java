@@ -11,6 +11,8 @@ import io.starling.model.geo.Sphere;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -68,6 +70,9 @@ final class Streets {
     /** The same at barriers, of streets alone. */
     private final Long2IntOpenHashMap streetArms = new Long2IntOpenHashMap();
 
+    /** The gates that a driveway, a track or a path touches, even a closed one. */
+    private final LongSet sideGates = new LongOpenHashSet();
+
     private final Long2IntOpenHashMap junctionByNode = new Long2IntOpenHashMap();
     private int junctions;
     /** By junction, the arcs that begin there, closed ones too. */
@@ -79,6 +84,11 @@ final class Streets {
         this.signs = signs;
         List<Stretch> stretches = new ArrayList<>();
         extract.ways().forEach(way -> addStretches(way, stretches));
+        extract.ways().stream()
+                .filter(way -> !Signs.isStreet(way))
+                .flatMapToLong(way -> Arrays.stream(way.nodes()))
+                .filter(node -> Signs.isGate(extract.barrier(node)))
+                .forEach(sideGates::add);
         stretches.forEach(this::countArms);
         stretches.forEach(this::split);
         if (all.isEmpty()) {
@@ -190,10 +200,11 @@ final class Streets {
 
     /**
      * A barrier gives each road that it closes a dead end of its own. One that is drawn where a driveway or a path meets a street
-     * closes only that.
+     * closes only that. If that way is closed anyway, a gate is still taken for its own, and a bollard for the street's.
      */
     private int junction(long node, Way way) {
-        boolean closesSides = streetArms.get(node) >= 2 && streetArms.get(node) < arms.get(node);
+        boolean closesSides =
+                streetArms.get(node) >= 2 && (streetArms.get(node) < arms.get(node) || sideGates.contains(node));
         return isBlocked(node) && !(closesSides && Signs.isStreet(way))
                 ? junctions++
                 : junctionByNode.computeIfAbsent(node, fresh -> junctions++);

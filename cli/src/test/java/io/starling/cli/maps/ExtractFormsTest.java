@@ -78,6 +78,13 @@ class ExtractFormsTest {
     }
 
     @Test
+    void aRoadThatIsGoneStaysGoneIfItsOlderVersionComesLater() throws IOException {
+        String way = "<way id='99' version='%d'><nd ref='1'/><nd ref='3'/><tag k='%s' v='primary'/></way>";
+        assertSameMap(plain.replace(
+                "</osm>", way.formatted(2, "demolished:highway") + way.formatted(1, "highway") + "</osm>"));
+    }
+
+    @Test
     void theNewestVersionCounts() throws IOException {
         assertSameMap(plain.replace("<node id='1'", "<node id='1' version='2'")
                 .replace("</osm>", "<node id='1' version='1' lon='10.1' lat='0.1'/></osm>"));

@@ -49,6 +49,8 @@ class RoadRulesTest {
             car,  highway=pedestrian vehicle=destination,                    true,  true
             car,  highway=pedestrian,                                        false, false
             car,  route=ferry motorcar=yes,                                  false, false
+            car,  highway=unclassified route=ferry motor_vehicle=yes,        false, false
+            foot, highway=unclassified route=shuttle_train foot=yes,         false, false
             bike, highway=primary oneway=yes,                                true,  false
             bike, highway=cycleway oneway=-1,                                false, true
             bike, highway=primary oneway:bicycle=yes,                        true,  false
@@ -92,6 +94,16 @@ class RoadRulesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"highway=service access=private", "highway=track motor_vehicle=agricultural", "highway=path"})
+    void soDoesOneAtTheMouthOfAWayThatIsClosedAnyway(String tags) throws IOException {
+        river();
+        osm.way(STREET, at(0, 0), MIDSTREAM, at(300, 0));
+        osm.tag(MIDSTREAM, "barrier=gate access=private");
+        osm.way(tags, MIDSTREAM, at(150, 80));
+        assertCost(trips(), WEST, EAST, 500);
+    }
+
+    @ParameterizedTest
     @CsvSource({"no_u_turn, 1", "only_straight_on, 2"})
     void aBannedUTurnIsNotTaken(String word, int to) throws IOException {
         osm.way(STREET, at(0, 0), at(1_000, 0));
@@ -117,6 +129,15 @@ class RoadRulesTest {
         osm.restrict("restriction=no_left_turn", List.of(1), at(0, 0), List.of(2));
         assertCost(trips(), at(0, -100), at(100, 0), 200);
         assertCost(trips(), at(0, -100), at(-100, 0), 2_200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"hour_on=07:00 hour_off=09:00", "day_on=Monday day_off=Friday", "date_on=2020-06-01"})
+    void aRestrictionForSomeTimesIsIgnoredInItsOlderTagsToo(String times) throws IOException {
+        osm.way(STREET, at(0, -1_000), at(0, 0));
+        osm.way(STREET, at(-1_000, 0), at(0, 0), at(1_000, 0));
+        osm.restrict("restriction=no_left_turn " + times, List.of(1), at(0, 0), List.of(2));
+        assertCost(trips(), at(0, -100), at(-100, 0), 200);
     }
 
     @Test
