@@ -17,6 +17,7 @@ The independent try of the fix found worse. A member that awaited the restore ou
 Such a visit now follows its fence, as one that waits to leave does (`aMemberThatABackupsFenceHasLeftMeetsItsNextChange…`, which failed before).
 It also found two false events. Such a member got the new edition's dwell while it was outside, and a move back began a waiting visit again that had ended at home. Now a dwell needs the object inside, and a waiting visit is begun only if it is newer than the backups that both sides share.
 `aMemberThatAwaitsARestoreDwells…` and `aMoveBackDoesNotRepeatAVisit…` failed before.
+And a member that waited to leave the old fence was dropped although the backup's fence held it. The last pass now judges it too (`aMemberThatWaitsToLeaveStays…`, which failed before).
 
 **Cost.** The last pass looks up each object's fences. If a restore is interrupted and never repeated, the objects that it did not reach meet its fences only at their next write.
 A mark during the restore judges its object at the place that the cluster then has. Where a backup changes a fence's channel, an idle member that the file lacks enters anew, and loses its place in the order.

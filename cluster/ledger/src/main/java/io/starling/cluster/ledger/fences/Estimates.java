@@ -83,14 +83,16 @@ final class Estimates {
         return crossed.size();
     }
 
-    /** Whether it has yet to enter or leave a fence that a restore has put. */
+    /** Whether it has yet to enter, leave or return to a fence that a restore has put. */
     boolean awaitsRestore() {
         if (!object.isPresent(judge.snapshot)) {
             return false;
         }
         for (int visit = judge.visits.first(object.slot); visit != Visits.NONE; visit = judge.visits.next(visit)) {
             Edition edition = judge.editions.of(judge.visits.fence(visit), judge.seen);
-            if (edition != null && edition.precedesObjects && !object.isInside(edition, judge.snapshot)) {
+            if (edition != null
+                    && edition.precedesObjects
+                    && (judge.visits.has(visit, Visits.LEAVING) || !object.isInside(edition, judge.snapshot))) {
                 return true;
             }
         }

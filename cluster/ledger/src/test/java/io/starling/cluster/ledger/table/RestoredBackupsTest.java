@@ -245,6 +245,46 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void aMemberThatWaitsToLeaveStaysIfTheBackupsFenceHoldsIt() {
+        second.take(patientFence(), List.of(TestTable.parse(REPORT + 1)));
+        second.write("id:'car' lon:50 lat:50 seq:2");
+        FenceOp.Builder moved = patientFence().get(0).toBuilder();
+        moved.getPutBuilder().setVersion(2).getCircleBuilder().setLon(50).setLat(50);
+        moved.getRestoreBuilder().setOwn(true).getBackupBuilder().setOrigin(7).setSnapshot(second.now() + 1);
+        second.take(List.of(moved.build()), List.of());
+        second.write();
+
+        second.write("op:FORGET forget{gone_seconds:60 restored{backup{origin:7}}}");
+        second.write();
+        second.forget();
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+        assertThat(second.steps.events).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K160: a known id begins a backup's visit only while it is present",
+            withExceptions = AssertionError.class)
+    void aLaterBackupBringsAMemberWhoseReportHasExpiredWithinItsWait() {
+        FenceOp.Builder queue = fences(1).get(0).toBuilder();
+        queue.getPutBuilder().setLeaveAfterSeconds(600);
+        first.take(List.of(queue.build()), List.of(TestTable.parse("id:'car' lon:9 lat:9 seq:1")));
+        BackedUpTable.Backup earlier = first.backup();
+        second.restoreFences(earlier);
+        second.restore(earlier);
+        first.write("id:'car' lon:1 lat:2 seq:2 ttl_seconds:0.002");
+        IntStream.range(0, 3).forEach(step -> first.write());
+        BackedUpTable.Backup later = first.backup();
+        checkState(later.objects().get(0).getVisitsCount() == 1);
+
+        second.restoreFences(later);
+        second.restore(later);
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    @Test
     void aRepeatAfterAMoveBackLeavesTheFleetsWritesAlone() {
         first.write(REPORT + 1);
         second.restore(first.backup());
