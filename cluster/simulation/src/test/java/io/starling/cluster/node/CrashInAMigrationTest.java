@@ -98,7 +98,7 @@ class CrashInAMigrationTest {
             folders.levels.replaceAll((name, level) -> release.endsWith("0.7.0") ? Level.SIX : level);
             int marked = folders.levels.get(node.name());
             migrates = marked < Level.SIX;
-            finalLevel = folders.levelOf(node.name(), Level.ofThisRelease()).onward();
+            finalLevel = marked < Level.ofThisRelease() - 1 ? Level.ofThisRelease() : marked;
             nodes.clusterId = marked >= Level.SEVEN ? written.getCluster() : 0;
             syncsBefore = SLOTS.stream().map(slot -> node.disk(slot).syncs()).toList();
             nodes.world.network().tap((from, to, message) -> {
