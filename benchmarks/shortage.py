@@ -99,7 +99,7 @@ class Shortage:
                       len(span.leaders - leaders))
             leaders = span.leaders
         print(table, f"{figures['wrong']} of {figures['checked']} answers were wrong.", sep="\n")
-        return figures["wrong"] == 0
+        return figures["wrong"] == 0 and not figures.get("countFailed")
 
 
 def sent(counts: collections.Counter[str]) -> list[str]:
