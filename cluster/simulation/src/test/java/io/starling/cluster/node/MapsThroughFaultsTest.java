@@ -169,12 +169,7 @@ class MapsThroughFaultsTest {
     void aPutThatNoHostOfARegionCanHoldChangesNothing() {
         start(5);
         assertThat(taxis.put(at("a"), FIRST)).isEqualTo("done");
-        List<RegionStatus> regions = status("a").getRegionsList();
-        RegionStatus box = regions.get(0);
-        List<String> hosts = regions.stream()
-                .filter(region -> region.getWest() == box.getWest() && region.getSouth() == box.getSouth())
-                .map(RegionStatus::getOwner)
-                .toList();
+        List<String> hosts = hostsOfFirstBox();
         hosts.forEach(this::leaveRoomOnlyForSmallMaps);
         String gateway = cluster.names.stream()
                 .filter(Predicate.not(hosts::contains))
@@ -292,6 +287,24 @@ class MapsThroughFaultsTest {
         assertThat(riders.errors).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(value = "K165: placement does not look at maps", withExceptions = AssertionError.class)
+    void aRegionMovesToAHostThatHasTheMap() {
+        start(5);
+        List<String> hosts = hostsOfFirstBox();
+        List<String> others = new ArrayList<>(cluster.names);
+        others.removeAll(hosts);
+        String gateway = others.remove(others.size() - 1);
+        others.forEach(this::leaveRoomOnlyForSmallMaps);
+        hosts.stream().skip(1).forEach(this::leaveRoomOnlyForSmallMaps);
+        taxis.put(at(gateway), LARGE);
+        world.node(hosts.get(0)).powerLoss();
+        world.runFor(millis(15_000));
+        taxis.ask(at(gateway));
+        world.runFor(millis(6_000));
+        assertThat(taxis.refusals).isEmpty();
+    }
+
     /** The operator takes the next step as soon as the cluster says that it may. Maps are far slower to fetch than the ledger. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
@@ -347,6 +360,15 @@ class MapsThroughFaultsTest {
             assertThat(maps(at(gateway))).noneMatch(MapInfo::getLost).hasSize(last.isPresent() ? 1 : 0);
             checkAnswers(gateway, last);
         }
+    }
+
+    private List<String> hostsOfFirstBox() {
+        List<RegionStatus> regions = status("a").getRegionsList();
+        RegionStatus box = regions.get(0);
+        return regions.stream()
+                .filter(region -> region.getWest() == box.getWest() && region.getSouth() == box.getSouth())
+                .map(RegionStatus::getOwner)
+                .toList();
     }
 
     private void joinWithSlowMap() {
