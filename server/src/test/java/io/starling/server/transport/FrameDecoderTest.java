@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrameDecoderTest {
     private static final Hello HELLO = new Hello("test", new Address("a:1", 2), "b:1");
@@ -68,6 +69,14 @@ class FrameDecoderTest {
         assertThatThrownBy(() -> channel.writeInbound(Unpooled.copyInt(1 << 20, 0)))
                 .isInstanceOf(CorruptedFrameException.class)
                 .hasMessageContaining("1048576 bytes");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K162: a length is checked only at its frame's end", withExceptions = AssertionError.class)
+    void aDamagedLengthIsFoundWithoutWaitingForSoManyBytes() {
+        byte[] bytes = stream(List.of(TestNode.message(1, ByteString.EMPTY), TestNode.message(2, ByteString.EMPTY)));
+        bytes[stream(List.of()).length + 1] ^= (byte) 0x80;
+        assertThatThrownBy(() -> decode(bytes, new Random(0))).isInstanceOf(CorruptedFrameException.class);
     }
 
     private static List<Envelope> messages(Random random) {
