@@ -1,6 +1,7 @@
 package io.starling.cluster.scopes;
 
 import com.google.common.collect.Iterators;
+import com.google.protobuf.ByteString;
 import io.starling.api.Members;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Center;
@@ -98,7 +99,7 @@ final class Guess {
             return Optional.of(
                     converted(found, part -> head.clone().mergeFrom(part).build()));
         } else if (query.hasNearest()) {
-            return rank(found.decoded(), head, movedMeters).map(answer -> single(found, () -> answer));
+            return rank(found.decoded(), head, movedMeters).map(Guess::encoded);
         } else if (movedMeters > spareMeters) {
             return Optional.empty();
         }
@@ -170,6 +171,12 @@ final class Guess {
                         part -> conversion
                                 .apply(Encodings.parse(Answer.parser(), part))
                                 .toByteString()));
+    }
+
+    /** An answer may wait long for its reader, and takes many times its bytes while it is parsed. */
+    private static Answers encoded(Answer answer) {
+        ByteString bytes = answer.toByteString();
+        return Answers.of(bytes.size(), Iterators.singletonIterator(bytes));
     }
 
     private static Answers single(Answers found, Supplier<Answer> answer) {
