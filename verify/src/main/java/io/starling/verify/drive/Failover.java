@@ -7,6 +7,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.QueryList;
 import io.starling.api.v1.ShardStatus;
+import io.starling.api.v1.Space;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
@@ -147,6 +148,13 @@ final class Failover implements Route {
     /** By the newest status. What waits at a load balancer has not reached the cluster. */
     boolean isNode(String address) {
         return status.getNodesList().stream().anyMatch(node -> node.getApi().equals(address));
+    }
+
+    /** By the newest status. Without a name it is the token's space, which is then the only one shown, or the default one. */
+    boolean isMadeAgain(String space) {
+        return status.getSpacesList().stream()
+                .filter(each -> space.isEmpty() ? status.getSpacesCount() == 1 : space.equals(each.getName()))
+                .anyMatch(Space::getMadeAgain);
     }
 
     private void onStatus(ClusterStatus newest) {

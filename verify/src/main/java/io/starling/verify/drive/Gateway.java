@@ -5,6 +5,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
+import io.starling.api.CallHeaders;
 import io.starling.api.Urls;
 import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Answer;
@@ -24,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -42,6 +44,7 @@ final class Gateway {
     private final Target target;
     private final HttpClient http;
     private final HttpRequest readyz;
+    private OptionalLong clockOffsetMillis = OptionalLong.empty();
 
     Gateway(Loop loop, Target target, HttpClient http, String address) throws IOException {
         this.loop = loop;
@@ -60,6 +63,22 @@ final class Gateway {
         readyz = HttpRequest.newBuilder(origin.resolve("/readyz"))
                 .timeout(Duration.ofSeconds(1))
                 .build();
+    }
+
+    void onTime(long millis) {
+        clockOffsetMillis = OptionalLong.of(millis - loop.nowMicros() / 1000);
+    }
+
+    /** The clock for stamps, once a reply has told it. */
+    OptionalLong time() {
+        return clockOffsetMillis.isEmpty()
+                ? clockOffsetMillis
+                : OptionalLong.of(loop.nowMicros() / 1000 + clockOffsetMillis.getAsLong());
+    }
+
+    /** A space that was made again refuses writes without a stamp at first. Elsewhere they go without, which tests more. */
+    boolean needsStamps(Failover cluster) {
+        return cluster.isMadeAgain(target.headers().getOrDefault(CallHeaders.SPACE.name(), ""));
     }
 
     void query(Query query, LongConsumer whenAnsweredAt) {
@@ -132,8 +151,9 @@ final class Gateway {
     }
 
     /** The head of a POST in HTTP/1.0, whose reply is not chunked and ends with the connection. */
-    String head(String path, int bodyBytes, boolean mayRepeat) {
+    String head(String path, int bodyBytes, boolean mayRepeat, OptionalLong stamp) {
         var common = new StringBuilder();
+        stamp.ifPresent(millis -> common.append(WriteHeaders.SENT.name() + ": " + millis + "\r\n"));
         target.headers().forEach((name, value) -> common.append(name + ": " + value + "\r\n"));
         return "POST " + path + " HTTP/1.0\r\nHost: " + address + "\r\n" + common + WriteHeaders.MAY_REPEAT.name()
                 + ": " + mayRepeat + "\r\nContent-Length: " + bodyBytes + "\r\n\r\n";

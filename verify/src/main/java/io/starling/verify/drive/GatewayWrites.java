@@ -11,7 +11,6 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.verify.history.Event;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,6 @@ final class GatewayWrites implements Route {
     private final Loop loop;
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private @Nullable ClientCallStreamObserver<WriteRequest> stream;
-    private OptionalLong clockOffsetMillis = OptionalLong.empty();
     private long numbers;
     private int generation;
 
@@ -53,16 +51,18 @@ final class GatewayWrites implements Route {
 
     @Override
     public void write(List<Write> writes, Consumer<Outcome> whenKnown) {
-        send(WriteRequest.newBuilder().addAllWrites(writes), whenKnown);
+        var request = WriteRequest.newBuilder().addAllWrites(writes);
+        if (gateway.needsStamps(cluster)) {
+            request.setSent(gateway.time().orElse(0));
+        }
+        send(request, whenKnown);
     }
 
     /** Sends the writes past their deadline, so that the gateway refuses them. The first call only learns its clock. */
     void writeTooLate(List<Write> writes, Consumer<Outcome> whenKnown) {
         var request = WriteRequest.newBuilder().addAllWrites(writes).setSent(0);
-        clockOffsetMillis.ifPresent(offset -> {
-            long nowMillis = loop.nowMicros() / 1000 + offset;
-            request.setSent(nowMillis - 2 * TOO_LATE_MILLIS).setDeadline(nowMillis - TOO_LATE_MILLIS);
-        });
+        gateway.time()
+                .ifPresent(now -> request.setSent(now - 2 * TOO_LATE_MILLIS).setDeadline(now - TOO_LATE_MILLIS));
         send(request, whenKnown);
     }
 
@@ -116,7 +116,7 @@ final class GatewayWrites implements Route {
     private void onReply(WriteReply reply) {
         long now = loop.nowMicros();
         if (reply.getTime() != 0) {
-            clockOffsetMillis = OptionalLong.of(reply.getTime() - now / 1000);
+            gateway.onTime(reply.getTime());
         }
         open.headMap(reply.getNumber(), true)
                 .values()

@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ final class HttpWrites implements Route {
         final WriteRequest request;
         final long sent = loop.nowMicros();
         final boolean direct = cluster.isNode(gateway.address);
+        final OptionalLong stamp = gateway.needsStamps(cluster) ? gateway.time() : OptionalLong.empty();
         volatile long reached = Long.MAX_VALUE;
 
         Open(List<Write> writes) {
@@ -103,7 +105,8 @@ final class HttpWrites implements Route {
         byte[] body = (FILLER.repeat(filler) + lines).getBytes(UTF_8);
         try (Socket socket = gateway.connect(SOCKET_BYTES)) {
             OutputStream out = socket.getOutputStream();
-            out.write(gateway.head("/v1/write", body.length + BLANK_WRITES * BLANKS.length, !waiting.direct)
+            out.write(gateway.head(
+                            "/v1/write", body.length + BLANK_WRITES * BLANKS.length, !waiting.direct, waiting.stamp)
                     .getBytes(UTF_8));
             out.write(body);
             for (int i = 0; i < BLANK_WRITES; i++) {
