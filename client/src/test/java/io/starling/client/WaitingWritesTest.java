@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.stub.StreamObserver;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client says and does about live writes that have no outcome yet. */
 class WaitingWritesTest extends TwoGateways {
@@ -82,6 +84,31 @@ class WaitingWritesTest extends TwoGateways {
 
         assertThat(isStale(client)).isTrue();
         time.advance(30_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K52: an object's reports keep their order, so they wait behind one without room",
+            withExceptions = AssertionError.class)
+    void andIsSentMeanwhile() {
+        first.onWrite = (request, replies) -> replies.onNext(
+                request.getWrites(0).hasTags()
+                        ? ScriptedGateway.reply(request, Outcome.REFUSED).toBuilder()
+                                .setSnapshots(0, 0)
+                                .setRetryAfterMs(1000)
+                                .setLaterMayFit(true)
+                                .build()
+                        : ScriptedGateway.reply(request, Outcome.APPLIED));
+        StarlingClient client = connect(options(first).pinned(true));
+        var unused = client.write(Writes.update("car", 1, 13.4, 52.5)
+                .setTags(Tags.newBuilder().addValues("new"))
+                .build());
+        time.advance(2000);
+
+        var later = report(client, 2);
+        time.advance(2000);
+
+        assertThat(later).isDone();
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FenceFileTest {
     private final List<String> notes = new ArrayList<>();
@@ -93,6 +94,14 @@ class FenceFileTest {
     private void reload(String name, int lon, String channel) throws IOException {
         Fence stored = read(point(name, 10), "tolls").get(0).getPut();
         new Namesakes(read(point(name, lon), channel)).check(stored);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K156: the parser's message is quoted whole", withExceptions = AssertionError.class)
+    void aNumberThatIsNotFiniteGetsNoAdviceForProgrammers() {
+        String file = "{'id':'a','geometry':{'type':'Point','coordinates':[NaN,50]}}";
+
+        assertThatThrownBy(() -> read(file, "tolls")).hasMessageNotContaining("enable `");
     }
 
     private static String point(String id, int lon) {

@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.server.api.Served.rawPost;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(Served.PATIENCE_SECONDS)
 class HttpProtocolTest {
@@ -270,6 +272,19 @@ class HttpProtocolTest {
         assertThat(served.get("/settledz").statusCode()).isEqualTo(200);
         cluster.outage = Optional.of("cut off");
         assertThat(served.get("/settledz").body()).contains("cut off");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K145: a process that has been settled once never asks again",
+            withExceptions = AssertionError.class)
+    void aNodeIsNoLongerSettledOnceAnotherHasDied() throws Exception {
+        cluster.self = NodeStatus.newBuilder().setCaughtUp(true).build();
+        checkState(served.get("/settledz").statusCode() == 200);
+
+        cluster.unsettled = "Node b is absent, and its copies are not replaced.";
+
+        assertThat(served.get("/settledz").statusCode()).isEqualTo(503);
     }
 
     @Test

@@ -87,6 +87,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile String nodeName = "n:1";
     volatile NodeStatus self = NodeStatus.getDefaultInstance();
     volatile String nodeApi = "";
+    volatile String unsettled = "";
     volatile Optional<String> outage = Optional.empty();
     volatile boolean lasting;
     volatile Optional<String> spaceEnd = Optional.empty();
@@ -311,6 +312,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     public void status(Reply<ClusterStatus> reply) {
         leader.execute(() -> reply.done(ClusterStatus.newBuilder()
                 .addNodes(self.toBuilder().setName(nodeName).setApi(nodeApi))
+                .setUnsettled(unsettled)
                 .build()));
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.manager.TestCluster.ledgerNodes;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How far the roles spread under load. */
 class HeadcountTest {
@@ -58,6 +60,23 @@ class HeadcountTest {
                 .isSubsetOf(largeOnes);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "K131: small nodes keep large ones free of the role only if they could take it",
+            withExceptions = AssertionError.class)
+    void andSoTheyDoIfTheSmallOnesHaveNoPublicPort() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)), node -> "z" + node % 3);
+        cluster.publicNodes = 15;
+        IntStream.range(0, 19).forEach(node -> cluster.start(node, node < 15 ? 2 : 1));
+        cluster.world.runFor(millis(15_000));
+        checkState(cluster.status(0).orElseThrow().getNodesCount() == 19);
+
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
+        cluster.world.runFor(millis(45_000));
+
+        assertThat(gateways(cluster.status(0).orElseThrow())).hasSizeLessThanOrEqualTo(11);
+    }
+
     @ParameterizedTest(name = "{0} writes a second")
     @CsvSource({"1000, 6", "100000, 5"})
     void underAHeavyLoadANewNodeGetsClientsOnlyAfterItsOtherWork(int writes, int atFirst) {
@@ -83,6 +102,32 @@ class HeadcountTest {
         report(cluster, beat -> beat.getWritesBuilder().setPerSecond(1_000_000));
 
         cluster.await(s -> gateways(s).size() == 15 && ledgerNodes(s).size() == 15 && s.getProblemsCount() == 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K144: each change of the members sets the time of an excess back to nothing",
+            withExceptions = AssertionError.class)
+    void oneNodeThatKeepsRestartingDelaysNoGrowth() {
+        var cluster = zoned(15);
+        ClusterStatus before = cluster.status(0).orElseThrow();
+        checkState(ledgerNodes(before).size() == 6);
+        int restless = IntStream.range(3, 15)
+                .filter(node -> !ledgerNodes(before).contains(name(node))
+                        && !gateways(before).contains(name(node))
+                        && !before.getLeader().equals(name(node)))
+                .findFirst()
+                .orElseThrow();
+
+        report(cluster, beat -> beat.getWritesBuilder().setPerSecond(1_000_000));
+        for (int restart = 0; restart < 12; restart++) {
+            cluster.world.node(name(restless)).crash();
+            cluster.world.runFor(millis(1_000));
+            cluster.start(restless);
+            cluster.world.runFor(millis(2_000));
+        }
+
+        assertThat(ledgerNodes(cluster.status(0).orElseThrow())).hasSizeGreaterThan(6);
     }
 
     @ParameterizedTest(name = "{0} machines of {1} cores")

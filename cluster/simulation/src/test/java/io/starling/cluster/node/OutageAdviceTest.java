@@ -1,5 +1,6 @@
 package io.starling.cluster.node;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageAdviceTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -39,5 +41,32 @@ class OutageAdviceTest {
         world.network().tap((from, to, message) -> message);
         world.runFor(millis(3_000));
         assertThat(nodes.place("a", 1)).isEqualTo(Outcome.DUPLICATE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K143: a node that is reading its log looks like one without its data",
+            withExceptions = AssertionError.class)
+    void norAreCopiesThatAreStillBeingRead() {
+        List<String> six = List.of("a", "b", "c", "d", "e", "f");
+        six.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(15_000));
+        checkState(nodes.place("a", 1) == Outcome.APPLIED);
+
+        six.forEach(name -> world.node(name).powerLoss());
+        for (String name : six) {
+            // The last machine is slower to boot.
+            world.runFor(millis(name.equals("f") ? 8_000 : 0));
+            // Only the lanes' first jobs take long, and the ledger's is to read its disk.
+            world.node(name).laneDelay(millis(20_000), millis(20_000));
+            nodes.start(name, ALL);
+            world.node(name).laneDelay(millis(1) / 10, millis(1));
+        }
+        world.runFor(millis(6_000));
+        List<String> problems = nodes.status("a").orElseThrow().getProblemsList();
+        world.runFor(millis(20_000));
+        checkState(nodes.place("a", 1) == Outcome.DUPLICATE, "It needed no help");
+
+        assertThat(problems).noneMatch(problem -> problem.contains("starling recover"));
     }
 }

@@ -15,6 +15,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Retention;
@@ -188,6 +189,27 @@ class SmallDiskTest {
 
         assertThat(status.getNodesList()).noneMatch(NodeStatus::getDraining);
         assertThat(status.getUnsettled()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K146: only the status tells of the disks' room", withExceptions = AssertionError.class)
+    void aWriteThatFailsForFullDisksIsToldSo() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        cluster.names.forEach(name -> cluster.world.node(name).diskBytes(80 << 20, 72 << 20));
+        cluster.world.runFor(millis(5_000));
+        checkState(cluster.nodes.status("a").orElseThrow().getProblemsList().stream()
+                .anyMatch(problem -> problem.contains("nearly full")));
+        var request = WriteRequest.newBuilder();
+        request.addWritesBuilder().setId("van").setSeq(1).setLon(13).setLat(52);
+        var writes = cluster.nodes.ports("a").writes();
+
+        WriteReply reply = cluster.nodes
+                .<WriteReply>ask(then -> writes.write(request.build(), Arrival.live(writes.nanos()), then::done))
+                .orElseThrow();
+
+        checkState(reply.getOutcomes(0) != Outcome.APPLIED);
+        assertThat(reply.getReason()).containsIgnoringCase("disk");
     }
 
     private void fillBlindly() {

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -307,9 +308,26 @@ class CutterTest {
 
     @Test
     void theLeadGoesRoundEverMoreSlowlyIfLeadingMakesANodeSlow() {
+        assertThat(lateHandOversOfSlowLeaders(4_000))
+                .as("in the third and fourth minutes")
+                .isLessThanOrEqualTo(4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K151: a slow leader hands over even to a voter that was as slow when it led",
+            withExceptions = AssertionError.class)
+    void andComesToRest() {
+        assertThat(lateHandOversOfSlowLeaders(7_000))
+                .as("in the third to seventh minutes")
+                .isZero();
+    }
+
+    /** Pauses whoever leads so many times, and counts from the third minute on. */
+    private int lateHandOversOfSlowLeaders(int pauses) {
         found(1);
         int handOvers = 0;
-        for (int i = 0; i < 4_000; i++) {
+        for (int i = 0; i < pauses; i++) {
             String before = leader;
             world.node(before).pause();
             world.runFor(millis(54));
@@ -317,8 +335,7 @@ class CutterTest {
             world.runFor(millis(6));
             handOvers += i >= 2_000 && !leader.equals(before) ? 1 : 0;
         }
-
-        assertThat(handOvers).as("in the third and fourth minutes").isLessThanOrEqualTo(4);
+        return handOvers;
     }
 
     /** The cutter must keep every step for them, so after a while it stops. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.tickets;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.sim.World.millis;
 import static io.starling.cluster.tickets.Senders.mark;
 import static io.starling.cluster.tickets.Senders.request;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.IdList;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Nearest;
@@ -29,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A late write makes stale only the results that it could change. The car is at home, and the van in Tokyo. */
 class LocalStalenessTest {
@@ -185,6 +188,36 @@ class LocalStalenessTest {
         senders.apply(fleet[15_000]);
         rider.staleDuring(300);
         assertThat(rider.staleDuring(1000)).contains("shop").doesNotContain("park", Rider.ALL);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K31: a node names no more than 20,000 failed writes",
+            withExceptions = AssertionError.class)
+    void moreThanThatLeaveOtherPlacesFreshToo() {
+        var rider = new Rider(senders, false, queries);
+        for (int request = 0; request < 25; request++) {
+            int first = 1000 * request;
+            senders.refuse(IntStream.range(first, first + 1000)
+                    .mapToObj(bike -> at("bike-" + bike, 1, SHOP + bike * 1e-8))
+                    .toArray(Write[]::new));
+        }
+
+        assertThat(rider.staleDuring(2000)).doesNotContain("home", "van", Rider.ALL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K66: a late write is judged by its places alone", withExceptions = AssertionError.class)
+    void aLateWriteThatAFilterKeepsOutLeavesThatQueryFresh() {
+        senders.call(senders.victim, request(tagged(2, "busy")));
+        Query.Builder free = circle(HOME).setFilter(Filter.newBuilder().addAll("free"));
+        var rider = new Rider(senders, false, Map.of("all at home", circle(HOME), "free at home", free));
+
+        senders.refuse(tagged(3, "busy"));
+        Set<String> stale = rider.staleDuring(2000);
+
+        checkState(stale.contains("all at home") && !stale.contains(Rider.ALL));
+        assertThat(stale).doesNotContain("free at home");
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.Outcome;
 import io.starling.cluster.sim.SimNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal that no leader has heard of counts until it lapses, though its node restarts. */
 class RestartsTest {
@@ -132,6 +134,17 @@ class RestartsTest {
         senders.nodes.start(senders.victim, senders.all);
 
         assertThat(senders.run(5000)).containsOnly(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K46: a node takes callers before it can serve them", withExceptions = AssertionError.class)
+    void aWriteAtANodeThatHasJustStartedApplies() {
+        victim.crash();
+        senders.nodes.start(senders.victim, senders.all);
+
+        assertThat(senders.call(senders.victim, Senders.request(report("car", 1)))
+                        .getOutcomes(0))
+                .isEqualTo(Outcome.APPLIED);
     }
 
     private void restartTheVictimWithUptime() {

@@ -2,12 +2,14 @@ package io.starling.cluster.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.StoredObject;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup has a mark that the table has too, but with another expiry. */
 class RestoredExpiriesTest {
@@ -85,6 +87,22 @@ class RestoredExpiriesTest {
         outage(second);
 
         assertThat(first.restore(second.backup())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K58: a backup of 0.7.0 does not say where an expiry came from",
+            withExceptions = AssertionError.class)
+    void norIsItByABackupOfAnEarlierRelease() {
+        moveOut();
+        outage(second);
+        BackedUpTable.Backup back = second.backup();
+        List<StoredObject> earlier = back.objects().stream()
+                .map(object -> object.toBuilder().clearExpiryOrigins().build())
+                .toList();
+
+        assertThat(first.restore(new BackedUpTable.Backup(back.id(), back.ancestors(), earlier, back.fences())))
+                .isEmpty();
     }
 
     @Test
