@@ -168,7 +168,7 @@ public final class Sequencer implements Actor {
         public void apply(ByteString bytes, boolean ofThisTerm) {
             StateEntry entry = parse(StateEntry.parser(), bytes);
             boolean applied = state.apply(entry);
-            env.level().raiseTo(state.configuration().level());
+            takeLevel();
             if (applied && cutter != null) {
                 cutter.onApplied(entry);
             }
@@ -183,7 +183,15 @@ public final class Sequencer implements Actor {
         public void restore(ByteString image) {
             onLeading(false);
             state = stateOf(image);
-            env.level().raiseTo(state.configuration().level());
+            takeLevel();
+        }
+
+        /** An outdated one is the log's past, which the folder's level may lag. Its cluster migrates from either. */
+        private void takeLevel() {
+            int level = state.configuration().level();
+            if (!env.level().isOutdated(level)) {
+                env.level().raiseTo(level);
+            }
         }
 
         @Override
