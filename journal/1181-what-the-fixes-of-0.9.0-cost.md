@@ -16,5 +16,14 @@ The warm-ups of `escorts` had 1.2, 0 and 0 city-seconds on the old build, and 0.
 
 ## Where the difference comes from
 
-The suspect is 031fe3c8. It makes a `Trail` for each move of a centre, and each turn of a stream walks the open ones twice.
+031fe3c8 makes a `Trail` for each move of a centre, and each turn of a stream walks the open ones twice. Three more pairs of `escorts` set it against its parent, with no stale result in the measured time and no wrong answer.
+
+| Build | p99, ms | Server cores | GB | City-seconds in the warm-up | Gen |
+|---|---|---|---|---|---|
+| Its parent | 51, 47, 47 | 11.9, 11.2, 11.3 | 8.6, 8.9, 8.8 | 0, 0, 0 | 1.04, 1.00, 1.01 |
+| 031fe3c8 | 52, 45, 48 | 13.1, 11.3, 11.5 | 10.0, 9.6, 8.9 | **1.7, 1.1, 0.8** | 1.04, 0.98, 1.01 |
+
+So it takes 1 to 10% more cores, which may be all of the 4%. **It also makes the warm-up stale for about a city-second.** It counts a centre's lag in the 500 ms, so those marks may be ones that were missing before. That was not checked.
+It does not explain the longer p99, which may be noise: the old build alone ranges over 9 ms.
+
 An attempt to profile both builds failed: no recording was read, and three of the four runs were 9 to 11% stale with the recorder on, two of them on the old build.

@@ -61,7 +61,7 @@ Each actor for queries has its own mirrors, so no thread shares one.
 
 | Field | From the member |
 |---|---|
-| Key, place, epoch, seq, `reported`, labels, fields | As they are. The prefix and hidden tag of a space are put back with `SpacePrefix`. |
+| Key, place, epoch, seq, `reported`, labels, fields | As they are. Results leave out a space's hidden tag, so `SpacePrefix.labels` puts it back. |
 | Speed | `round(speed * 1e6)`. Without one, the complement of any speed in the member's class, which is all that a derived speed shows. |
 | Heading | `WriteRows.headingE7` |
 | `expires` | `NEVER`, since the hosts report an expiry as a leave |
