@@ -41,5 +41,6 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Where the time goes | [Five nodes](970-where-the-time-goes-on-five-nodes.md), [two regressions](971-two-regressions-at-the-full-load.md), [the ordinary load's wait and cores](1000-the-ordinary-loads-wait-and-cores.md), [full links](1001-why-full-links-do-not-recover.md) |
 | The last check of 0.8.0 | [Figures](756-what-the-fixes-of-0.8.0-cost.md), [every target](1060-where-0.8.0-stands.md) |
 | Designs of 0.9.0 | [One history of maps](1110-one-history-of-maps.md), [a restore needs proofs](1120-a-restore-needs-proofs.md), [work whose size a caller chooses](1130-work-whose-size-a-caller-chooses.md), [closing connections](1140-one-class-closes-connections.md), [one rule for a client's results](1150-one-rule-for-a-clients-results.md) and [its two gaps](1155-two-gaps-that-stay-in-the-clients.md), [what a map means](1160-who-decides-what-a-map-means.md), [a centre's freshness](1170-a-centre-counts-in-its-results-freshness.md) |
+| The speed of 0.9.0 | [Four changes for a shortage](1180-four-changes-for-a-shortage.md), [what the first fixes cost](1181-what-the-fixes-of-0.9.0-cost.md), [mirrors for scarce tags](1182-mirrors-for-scarce-tags.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
