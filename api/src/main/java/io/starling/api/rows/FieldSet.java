@@ -263,6 +263,17 @@ public final class FieldSet {
         return end;
     }
 
+    /** Becomes what {@link #encode} wrote to that range. */
+    public void decode(byte[] in, int from, int to) {
+        clear();
+        for (int at = from; at < to; ) {
+            int name = at + 2;
+            at = name + NAME_HEAD + in[name + 1] + 1 + Long.BYTES;
+            double value = Double.longBitsToDouble((long) LONG.get(in, at - Long.BYTES));
+            put(in, name + NAME_HEAD, at - 1 - Long.BYTES, cellOf(value));
+        }
+    }
+
     public ByteString encoded() {
         byte[] out = new byte[encodedBytes()];
         encode(out, 0);

@@ -19,6 +19,8 @@ public final class Motion {
 
     private static final int MICROS = 1_000_000;
 
+    private static final int[] SPEEDS_IN_CLASSES = {0, SLOW, TOWN_SPEED, ROAD_SPEED, ROAD_SPEED + 1};
+
     private Motion() {}
 
     public static long of(ObjectState report) {
@@ -32,6 +34,11 @@ public final class Motion {
                 + exceeds(micros, SLOW * MICROS)
                 + exceeds(micros, TOWN_SPEED * MICROS)
                 + exceeds(micros, ROAD_SPEED * MICROS);
+    }
+
+    /** Returns a derived speed in that class, as in {@link ObjectState#speedMicros}. No result shows more of one. */
+    public static int derivedSpeedIn(int speedClass) {
+        return ~(MICROS * SPEEDS_IN_CLASSES[speedClass]);
     }
 
     /** Returns 0 for the still class, or else 1. */
