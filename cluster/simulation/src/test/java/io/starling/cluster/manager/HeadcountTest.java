@@ -61,9 +61,6 @@ class HeadcountTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K131: small nodes keep large ones free of the role only if they could take it",
-            withExceptions = AssertionError.class)
     void andSoTheyDoIfTheSmallOnesHaveNoPublicPort() {
         var cluster = new TestCluster(List.of(name(0), name(1), name(2)), node -> "z" + node % 3);
         cluster.publicNodes = 15;

@@ -125,12 +125,15 @@ final class Headcount {
         return othersHaveTime ? load : Math.min(1, load);
     }
 
-    /** A role never grows onto a smaller node. */
-    private static int most(List<NodeRecord> holders, Collection<NodeRecord> able) {
+    /** A role never grows onto a smaller node. Each of those pays for it, whether or not it could take the role. */
+    private int most(List<NodeRecord> holders, Collection<NodeRecord> able) {
         NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());
         int asLarge = (int) able.stream()
                 .filter(node -> Spread.LARGEST.compare(node, smallest) <= 0)
                 .count();
-        return Math.max(asLarge / ROLES, asLarge - (able.size() - asLarge));
+        int smaller = (int) configuration.members().stream()
+                .filter(node -> Spread.LARGEST.compare(node, smallest) > 0)
+                .count();
+        return Math.max(asLarge / ROLES, asLarge - smaller);
     }
 }
