@@ -106,6 +106,15 @@ public final class MirrorIndex {
         return index.bytes();
     }
 
+    public QueryCost cost(int handle) {
+        return index.cost(handle);
+    }
+
+    /** The time that all its guests have lately taken, counted as in their costs. */
+    public long queryNanosPerSecond() {
+        return index.queryNanosPerSecond();
+    }
+
     /** Returns its dear guests, dearest first. */
     public List<QueryCost> dearest(int most) {
         return index.dearest(most);
