@@ -1,5 +1,7 @@
 # Two gaps that stay in the clients
 
+Both were closed later: see [1260](1260-a-mark-in-doubt.md) and [the slow answer](bugs/bug-K171-an-answer-turns-late-on-its-way.md).
+
 ## A write after one that has ended as `unknown`
 
 All three clients send an object's next write then, and `docs/promises.md` says that the unknown one may apply later. Versions put reports right. A claim that a proxy has held can still apply after its release, and last until it expires.

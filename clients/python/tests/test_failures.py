@@ -94,20 +94,21 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(stamps, [[70_000, 71_000], [70_250, 72_250], [70_500, 74_500]])
         self.assertEqual(dialed, {f"127.0.0.1:{server.port}"})
 
-    @unittest.expectedFailure  # The wait could keep an object's writes back for a minute after an outage.
-    async def test_a_mark_leaves_only_when_no_node_would_take_the_unknown_one_before_it(self):
-        async def serve(request):
-            if request.path in ("/readyz", "/v1/waiting", "/v1/waiting/writes"):
-                return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
-            stamps.append({name: int(request.headers[f"Starling-{name}"]) for name in ("Sent", "Deadline")})
-            return web.Response(status=502)
+    async def test_no_mark_or_removal_leaves_until_the_unknown_mark_before_it_has_an_outcome(self):
+        for write in ({"op": "mark", "id": "car", "drop": ["a"], "key": "2"}, REMOVAL):
+            self.replies, self.sent = [None, ["applied"], None, ["conflict"], ["applied"], ["applied"]], []
+            self.starling._nodes.retry_for = 0
+            outcomes = [await self.outcomes([each]) for each in (MARK, PLAIN, write, write, write)]
+            self.assertEqual(outcomes, [["unknown"], ["applied"], ["refused"], ["applied"], ["applied"]])
+            self.assertEqual(self.sent, [[MARK], [PLAIN], [MARK], [MARK], [write], [write]])
 
-        stamps = []
-        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
-        async with Starling(str(server.make_url("")), patience=30, retry_for=0) as starling:
-            await starling.write([MARK])
-            await starling.write([{"op": "mark", "id": "car", "drop": ["a"], "key": "2"}])
-        self.assertGreaterEqual(stamps[1]["Sent"], stamps[0]["Deadline"])
+    async def test_a_mark_with_an_until_is_waited_out_and_not_repeated(self):
+        self.replies = [[{"outcome": "unknown", "until": 5}], ["applied"]]
+        self.starling._nodes.retry_for = 0
+        start = time.monotonic()
+        self.assertEqual([await self.outcomes([each]) for each in (MARK, REMOVAL)], [["unknown"], ["applied"]])
+        self.assertGreater(time.monotonic() - start, 2.1)
+        self.assertEqual(self.sent, [[MARK], [REMOVAL]])
 
     async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
         self.replies = [["applied"], ["applied", "conflict"]]

@@ -1,5 +1,6 @@
 // Keeps each object's writes in the order of the calls, also of calls that overlap.
 import type { Backlog } from './backlog.js';
+import { Doubts, NO_ROOM_MS } from './doubts.js';
 import { encode, faultOf, type Encoded } from './json.js';
 import { Losses } from './losses.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
@@ -7,8 +8,6 @@ import { requests } from './order.js';
 import type { Wait } from './ownWrites.js';
 
 const LIVE_PATH = '/v1/write';
-/** A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale. */
-const NO_ROOM_MS = 1000;
 
 interface Call {
   readonly path: string;
@@ -45,6 +44,7 @@ export class Turns {
   readonly #withoutRoom = new Set<string>();
   readonly #backlog: Backlog;
   readonly #losses: Losses;
+  readonly #doubts = new Doubts();
 
   constructor(settle: Settle, backlog: Backlog) {
     this.#backlog = backlog;
@@ -86,11 +86,29 @@ export class Turns {
     }
   }
 
-  async #sendAll(entries: Entry[]): Promise<void> {
-    const failed = new Map<string, Entry>();
+  async #sendAfterDoubts(entries: Entry[], ids: ReadonlySet<string>): Promise<void> {
+    await this.#doubts.resolve(ids, async (marks) => {
+      let soFar: WriteResult[] = [];
+      const results = await this.#settle(entries[0]!.call.path, marks, (each) => (soFar = each)).catch(() => soFar);
+      for (const [index, result] of results.entries()) {
+        this.#doubts.onEnded(marks[index]!, result);
+        if (result.snapshot && !isUnsettled(result)) this.#losses.onSettled(marks[index]!, result.snapshot);
+      }
+    });
+    const stopped = entries.filter(({ write }) => this.#doubts.stops(write));
+    await this.#sendAll(entries, new Map(stopped.map((entry) => [entry.id, entry])));
+  }
+
+  async #sendAll(entries: Entry[], failed = new Map<string, Entry>()): Promise<void> {
     const later = [...requests(entries.map(({ write }) => write))].map((places) => places.map((at) => entries[at]!));
     while (later.length > 0) {
       const request = later.shift()!;
+      const stopped = request.filter(({ id, write }) => this.#doubts.stops(write) && !failed.has(id));
+      if (stopped.length > 0) {
+        const ids = new Set(stopped.map(({ id }) => id));
+        const waiting = [request, ...later].flatMap((each) => takeOut(each, ids));
+        void this.#sendAfterDoubts(waiting, ids);
+      }
       for (const entry of request.filter(({ id }) => failed.has(id) && !laterMayFit(failed.get(id)!))) {
         entry.isSkippedForRoom = true;
         this.#count(entry, performance.now());
@@ -151,6 +169,7 @@ export class Turns {
     if (this.#withoutRoom.has(entry.id)) this.#setRoom(entry, true);
     const { call, id, next, wait, result } = entry;
     const isGivenUp = result ? hasFailed(entry) : !call.hasThrown;
+    if (result) this.#doubts.onEnded(entry.write, result);
     if (result?.snapshot && !isGivenUp) this.#losses.onSettled(entry.write, result.snapshot);
     if (wait !== undefined) {
       if (isGivenUp) this.#losses.add(wait);

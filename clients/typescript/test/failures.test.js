@@ -54,9 +54,10 @@ function unhurried(context) {
 }
 
 test('refused is said only if no attempt can have applied', async () => {
-  assert.deepEqual(await outcomes(MARK), ['refused']);
+  const mark = { ...MARK, id: 'van' }; // It stays in doubt, which would hold up the other tests' car.
+  assert.deepEqual(await outcomes(mark), ['refused']);
   replies = [null];
-  assert.deepEqual(await outcomes(MARK), ['unknown']);
+  assert.deepEqual(await outcomes(mark), ['unknown']);
 });
 
 test('a write is sent as it was at the call', async (context) => {
@@ -101,15 +102,30 @@ test("each attempt has the cluster's time, and longer to arrive", async () => {
   );
 });
 
-// Expected to fail: the wait could keep an object's writes back for a minute after an outage.
-test('a mark leaves only when no node would take the unknown one before it', { todo: true }, async (context) => {
-  [replies, requests] = [[null, ['applied']], []];
+test('no mark or removal leaves until the unknown mark before it has an outcome', async (context) => {
   const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
   context.after(() => client.close());
-  await client.write([MARK]);
-  await client.write([{ op: 'mark', id: 'car', drop: ['a'], key: '2' }]);
-  const [unknown, next] = requests.map(({ headers }) => headers);
-  assert.ok(Number(next['starling-sent']) >= Number(unknown['starling-deadline']));
+  for (const write of [{ op: 'mark', id: 'car', drop: ['a'], key: '2' }, REMOVAL]) {
+    [replies, requests] = [[null, ['applied'], null, ['conflict'], ['applied'], ['applied']], []];
+    const seen = [];
+    for (const each of [MARK, PLAIN, write, write, write]) seen.push(...(await outcomesAt(client, [each])));
+    assert.deepEqual(seen, ['unknown', 'applied', 'refused', 'applied', 'applied']);
+    assert.deepEqual(
+      requests.flatMap(({ writes }) => writes),
+      [MARK, PLAIN, MARK, MARK, write, write],
+    );
+  }
+});
+
+test('a mark with an until is waited out, and not repeated', async (context) => {
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
+  context.after(() => client.close());
+  [replies, requests] = [[[{ outcome: 'unknown', until: 5 }], ['applied']], []];
+  const start = performance.now();
+  assert.deepEqual(await outcomesAt(client, [MARK]), ['unknown']);
+  assert.deepEqual(await outcomesAt(client, [REMOVAL]), ['applied']);
+  assert.ok(performance.now() - start > 2100);
+  assert.equal(requests.length, 2);
 });
 
 test('the rest of a short reply goes to the next node', async () => {

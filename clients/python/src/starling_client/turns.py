@@ -3,11 +3,12 @@ import asyncio
 import collections
 import time
 from dataclasses import dataclass, field
-from typing import Container, Iterable
+from typing import Any, Container, Coroutine, Iterable
 
 from .backlog import Backlog
 from .calls import Call
 from .delivery import Delivery
+from .doubts import NO_ROOM_MS, Doubts
 from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
 from .nodes import Nodes
@@ -15,8 +16,6 @@ from .order import object_of, requests, with_release_key
 from .own_writes import Wait
 
 LIVE_PATH = "/v1/write"
-# A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.
-NO_ROOM_MS = 1000
 
 
 @dataclass(slots=True)
@@ -65,6 +64,7 @@ class Turns:
         self._nodes = nodes
         self._backlog = backlog
         self._losses = Losses(backlog)
+        self._doubts = Doubts(nodes, self._losses.on_settled)
         # By object, the last write without an outcome.
         self._last: dict[str, Entry] = {}
         # The objects whose reports find no room. The writes behind those would find none either.
@@ -102,16 +102,27 @@ class Turns:
         for entry in entries:
             entry.is_taken = True
         for path in {entry.batch.path for entry in entries}:
-            sender = asyncio.create_task(self._send_all([entry for entry in entries if entry.batch.path == path]))
-            self._senders.add(sender)
-            sender.add_done_callback(self._senders.discard)
+            self._run(self._send_all([entry for entry in entries if entry.batch.path == path], {}))
 
-    async def _send_all(self, entries: list[Entry]) -> None:
-        failed: dict[str, Entry] = {}
+    def _run(self, sending: Coroutine[Any, Any, None]) -> None:
+        sender = asyncio.create_task(sending)
+        self._senders.add(sender)
+        sender.add_done_callback(self._senders.discard)
+
+    async def _send_after_doubts(self, entries: list[Entry], ids: set[str]) -> None:
+        await self._doubts.resolve(ids, entries[0].batch.path)
+        await self._send_all(entries, {entry.id: entry for entry in entries if self._doubts.stops(entry.write)})
+
+    async def _send_all(self, entries: list[Entry], failed: dict[str, Entry]) -> None:
         later = collections.deque(
             [entries[place] for place in places] for places in requests([entry.write for entry in entries]))
         while later:
             request = later.popleft()
+            if self._doubts.by_object and (ids := {
+                    entry.id for entry in request
+                    if entry.id not in failed and self._doubts.stops(entry.write) and not entry.batch.call.is_over()}):
+                self._run(self._send_after_doubts(
+                    [entry for each in (request, *later) for entry in take_out(each, ids)], ids))
             for entry in request:
                 if entry.id in failed and not failed[entry.id].later_may_fit:
                     entry.is_skipped_for_room = True
@@ -187,6 +198,8 @@ class Turns:
         call = entry.batch.call
         is_over = call.is_over()
         is_given_up = entry.is_unsettled if entry.result else not is_over
+        if entry.result:
+            self._doubts.on_ended(entry.write, entry.result, call.ended.cancelled())
         if snapshot and not is_given_up:
             self._losses.on_settled(entry.write, snapshot)
         if entry.wait is not None and is_given_up and not call.ended.cancelled():

@@ -16,13 +16,17 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
     private static final Write RELEASE = Writes.releaseHeld("car", "claimed", "ride-1");
+    private static final Write CLAIM =
+            Writes.hold("van", "claimed", Filter.newBuilder(), "ride-1", Duration.ofHours(1));
 
     private final List<List<Write>> requests = new ArrayList<>();
 
@@ -167,6 +171,37 @@ class OrderTest extends TwoGateways {
         assertThat(requests).hasSize(3);
         assertThat(requests.get(0)).hasSize(1).allMatch(Write::hasMark).isEqualTo(requests.get(1));
         assertThat(requests.get(2)).containsExactly(plain("car", 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noMarkOrRemovalLeavesUntilTheUnknownMarkBeforeItHasAnOutcome(boolean removes) {
+        answer(Outcome.UNKNOWN, Outcome.APPLIED, Outcome.UNKNOWN, Outcome.APPLIED);
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
+        Write report = plain("van", 1);
+        Write next = removes ? removal(2) : Writes.release("van", "claimed", "release");
+
+        assertThat(Stream.of(CLAIM, report, next, next, next)
+                        .map(write -> time.await(client.write(write)).outcome())
+                        .toList())
+                .containsExactly(Outcome.UNKNOWN, Outcome.APPLIED, Outcome.REFUSED, Outcome.APPLIED, Outcome.APPLIED);
+        assertThat(requests.stream().flatMap(List::stream)).containsExactly(CLAIM, report, CLAIM, CLAIM, next, next);
+    }
+
+    @Test
+    void aMarkWithAnUntilIsWaitedOutAndNotRepeated() {
+        first.onWrite = (request, replies) -> replies.onNext(
+                reply(request, Outcome.UNKNOWN).toBuilder().setUntil(5).build());
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
+        assertThat(time.await(client.write(CLAIM)).until()).isEqualTo(5);
+        answer(Outcome.APPLIED);
+
+        CompletableFuture<WriteResult> removed = client.write(removal(2));
+        time.advance(2_100);
+
+        assertThat(requests).isEmpty();
+        assertThat(time.await(removed).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(requests).containsExactly(List.of(removal(2)));
     }
 
     @Test

@@ -28,6 +28,9 @@ public final class Submission {
     private final long[] idHashes;
     int unsettled;
 
+    /** Whether the writer has made it, as {@link Doubts} says. The call that waits for it has the memory. */
+    boolean isRepeat;
+
     /** Only one that is worth a request of its own has any. */
     @Nullable
     Prepacked prepacked;
@@ -98,6 +101,6 @@ public final class Submission {
     }
 
     long memoryBytes() {
-        return memoryBytes + (prepacked == null ? 0 : prepacked.memoryBytes());
+        return isRepeat ? 0 : memoryBytes + (prepacked == null ? 0 : prepacked.memoryBytes());
     }
 }

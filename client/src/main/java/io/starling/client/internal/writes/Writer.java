@@ -55,6 +55,9 @@ public final class Writer implements WriteLinks.Listener {
 
     private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
 
+    private static final String IN_DOUBT =
+            "An earlier mark on this object has no outcome yet, and might apply after this write";
+
     private final Loop loop;
     private final WriteLinks links;
     private final long lingerNanos;
@@ -78,6 +81,7 @@ public final class Writer implements WriteLinks.Listener {
     private volatile boolean closing;
 
     private final Holders holders = new Holders();
+    private final Doubts doubts = new Doubts();
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
     private Batch filling = new Batch(0);
@@ -292,7 +296,9 @@ public final class Writer implements WriteLinks.Listener {
             int end = Math.min(to, next + Holders.TOGETHER);
             holders.fetch(submission, next, end);
             while (next < end) {
-                boolean usual = submission.garbled.isEmpty() && filling.fits(submission, next, end);
+                boolean usual = submission.garbled.isEmpty()
+                        && filling.fits(submission, next, end)
+                        && doubts.stopNone(submission, next, end);
                 int free = usual ? holders.claimWhileFree(submission, next, end, filling) : next;
                 if (free > next) {
                     filling.add(submission, next, free, countsFromNanos);
@@ -315,19 +321,43 @@ public final class Writer implements WriteLinks.Listener {
             settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
             return;
         }
-        Batch holder = holders.claim(submission, index, filling);
-        if (holder == null) {
-            filling.takeOver(submission, index, countsFromNanos);
-            if (filling.isFull()) {
-                seal();
+        Doubts.Doubt doubt = doubts.before(submission, index);
+        if (doubt == null) {
+            join(filling, submission, index, countsFromNanos);
+        } else if (!doubt.mayRepeat) {
+            var later = new Batch(0);
+            later.notBeforeNanos = doubt.overNanos;
+            join(later, submission, index, countsFromNanos);
+            if (later.size() > 0) {
+                resting.add(later);
             }
+        } else if (submission.submittedNanos <= doubt.failedForNanos) {
+            long triedNanos = Math.max(submission.submittedNanos, countsFromNanos);
+            drop(new Batch(0), submission, index, index + 1, error(IN_DOUBT), triedNanos, loop.now());
         } else {
-            if (holder.waiting == null) {
-                holder.waiting = new Batch(0);
-                blocking++;
+            Submission repeat = doubt.repeatFor(submission, index);
+            if (holders.claim(repeat, 0, filling) == null) {
+                filling.takeOver(repeat, 0, countsFromNanos);
             }
-            holder.waiting.takeOver(submission, index, countsFromNanos);
+            join(filling, submission, index, countsFromNanos);
         }
+        if (filling.isFull()) {
+            seal();
+        }
+    }
+
+    /** Adds a write to the batch, or else to those that wait for its object. */
+    private void join(Batch batch, Submission submission, int index, long countsFromNanos) {
+        Batch holder = holders.claim(submission, index, batch);
+        if (holder == null) {
+            batch.takeOver(submission, index, countsFromNanos);
+            return;
+        }
+        if (holder.waiting == null) {
+            holder.waiting = new Batch(0);
+            blocking++;
+        }
+        holder.waiting.takeOver(submission, index, countsFromNanos);
     }
 
     private void seal() {
@@ -352,6 +382,7 @@ public final class Writer implements WriteLinks.Listener {
         seal();
         tellMissing(now);
         names.onTick();
+        doubts.forgetOver(now);
         if (!overload.lasts(now)) {
             links.handOver(dropped);
         }
@@ -500,6 +531,7 @@ public final class Writer implements WriteLinks.Listener {
                     }
                     default -> {
                         progressNanos = loop.now();
+                        doubts.onAnswered(run.submission, index, index + 1);
                         if (outcome != Outcome.INVALID) {
                             dropped.onSettled(run.submission, index, index + 1);
                         }
@@ -518,6 +550,7 @@ public final class Writer implements WriteLinks.Listener {
         for (Batch.Run run : batch.runs) {
             run.submission.results.setApplied(run.from, run.to, snapshot);
             dropped.onSettled(run.submission, run.from, run.to);
+            doubts.onAnswered(run.submission, run.from, run.to);
             onSettled(run.submission, run.to - run.from);
         }
         conclude(batch, new Batch(0));
@@ -643,6 +676,11 @@ public final class Writer implements WriteLinks.Listener {
         batch.attempts.onDropped();
         stopFor(cause);
         submission.results.setRefused(from, to, cause);
+        if (batch.findsNoRoom) {
+            doubts.onAnswered(submission, from, to);
+        } else {
+            doubts.onGivenUp(submission, from, to, loop.now());
+        }
         onSettled(submission, to - from);
     }
 

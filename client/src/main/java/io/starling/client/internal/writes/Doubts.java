@@ -1,0 +1,118 @@
+package io.starling.client.internal.writes;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.Write;
+import io.starling.client.WriteResult;
+import io.starling.client.internal.transport.Loop;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The marks that have ended as unknown and may still apply, by the hash of their object's id. Its next mark or removal must not
+ * overtake one. So that first sends it again until it has an outcome, after which its key stops every late copy.
+ */
+final class Doubts {
+    /** A mark's {@code until} is about two seconds away at most. */
+    private static final long UNTIL_NANOS = 3_000 * Loop.MILLI;
+
+    /** Longer than any attempt is valid, and may then wait in a node. */
+    private static final long COPY_NANOS = 90_000 * Loop.MILLI;
+
+    private final Map<Long, Doubt> byObject = new HashMap<>();
+
+    static final class Doubt {
+        private final ByteString mark;
+
+        /** It cannot apply from then on. */
+        long overNanos = Long.MIN_VALUE;
+
+        /** False if its caller was given an {@code until}, after which it must not apply. Then the next write waits. */
+        boolean mayRepeat;
+
+        /** It has been repeated in vain for the calls up to this time. */
+        long failedForNanos = Long.MIN_VALUE;
+
+        private Doubt(ByteString mark) {
+            this.mark = mark;
+        }
+
+        /** The mark as a call of its own, which is tried for as long as the write that waits for it. */
+        Submission repeatFor(Submission waiting, int index) {
+            var page = new WritePage(1, unread -> {});
+            int row = page.add(waiting.idHash(index) << 1 | WritePage.ALONE);
+            page.sheet.set(Columns.KIND, row, WriteRows.OTHER);
+            page.sheet.setText(Columns.PAYLOAD, row, mark.toByteArray(), 0, mark.size());
+            page.complete();
+            long calledNanos = waiting.submittedNanos;
+            var repeat = new Submission(page, new BitSet(0), results -> failedForNanos = calledNanos, calledNanos);
+            repeat.isRepeat = true;
+            return repeat;
+        }
+    }
+
+    /** The mark that this write must not overtake, if any. */
+    @Nullable
+    Doubt before(Submission submission, int index) {
+        boolean isOrdered = submission.goesAlone(index)
+                || submission.sheet().get(Columns.KIND, index, Write.Op.UPDATE_VALUE) == Write.Op.REMOVE_VALUE;
+        Doubt doubt = isOrdered ? byObject.get(submission.idHash(index)) : null;
+        return doubt == null || doubt.mark.equals(WriteRows.spell(submission.sheet(), index)) ? null : doubt;
+    }
+
+    boolean stopNone(Submission submission, int from, int to) {
+        for (int index = from; index < to && !byObject.isEmpty(); index++) {
+            if (before(submission, index) != null) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** These writes have their results, and are tried no more. */
+    void onGivenUp(Submission submission, int from, int to, long now) {
+        for (int index = from; index < to; index++) {
+            if (submission.goesAlone(index) && submission.results.wasUnknown(index)) {
+                add(
+                        submission.idHash(index),
+                        WriteRows.spell(submission.sheet(), index),
+                        submission.results.get(index),
+                        now);
+            }
+        }
+    }
+
+    private void add(long idHash, ByteString write, WriteResult result, long now) {
+        if (hasKey(write)) {
+            Doubt doubt = byObject.computeIfAbsent(idHash, absent -> new Doubt(write));
+            doubt.mayRepeat |= result.until() == 0;
+            doubt.overNanos = Math.max(doubt.overNanos, now + (result.until() == 0 ? COPY_NANOS : UNTIL_NANOS));
+        }
+    }
+
+    /** The cluster has given these writes an outcome, or has no room for them. No other mark has left beside one in doubt. */
+    void onAnswered(Submission submission, int from, int to) {
+        for (int index = from; index < to && !byObject.isEmpty(); index++) {
+            if (submission.goesAlone(index)) {
+                byObject.remove(submission.idHash(index));
+            }
+        }
+    }
+
+    void forgetOver(long now) {
+        byObject.values().removeIf(doubt -> doubt.overNanos <= now);
+    }
+
+    /** Only a renewal lacks one, and a late copy of that revives nothing. */
+    private static boolean hasKey(ByteString write) {
+        try {
+            return !Write.parseFrom(write).getMark().getKey().isEmpty();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The client cannot read a write that it has encoded", e);
+        }
+    }
+}
