@@ -282,6 +282,7 @@ final class QueryGateway implements Actor {
     private void publish() {
         long beganNanos = env.nanos();
         plans.consultScouts();
+        news |= plans.serveGuests();
         plans.publishFollowed();
         batches.reply();
         oneShots.reply();

@@ -11,6 +11,7 @@ import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.feed.FeedActor;
 import io.starling.cluster.feed.FeedPublisher;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.SimNode;
@@ -109,14 +110,18 @@ final class Rig {
     }
 
     Rig(long seed, int objects, long heapBytes, long hostHeapBytes) {
-        this(seed, objects, heapBytes, hostHeapBytes, 1);
+        this(seed, objects, heapBytes, hostHeapBytes, 1, MirrorLimits.forHeap(heapBytes));
     }
 
     static Rig withActors(long seed, int objects, long heapBytes, int actors) {
-        return new Rig(seed, objects, heapBytes, 4L << 30, actors);
+        return new Rig(seed, objects, heapBytes, 4L << 30, actors, MirrorLimits.forHeap(heapBytes));
     }
 
-    private Rig(long seed, int objects, long heapBytes, long hostHeapBytes, int actors) {
+    static Rig withMirrors(long seed, int objects, MirrorLimits limits) {
+        return new Rig(seed, objects, 4L << 30, 4L << 30, 1, limits);
+    }
+
+    private Rig(long seed, int objects, long heapBytes, long hostHeapBytes, int actors, MirrorLimits limits) {
         this.hostHeapBytes = hostHeapBytes;
         world = new World(seed);
         packs = seed / 2 % 2 == 1;
@@ -128,7 +133,7 @@ final class Rig {
             return new FeedActor(publisher[0]);
         });
         town.open(publisher[0], snapshot);
-        gateway = new QueryActors(boot(GATEWAY), actors, heapBytes, new Accounts());
+        gateway = new QueryActors(boot(GATEWAY), actors, heapBytes, limits, new Accounts());
         int middle = Town.STEP_E7 * Town.STEPS / 2;
         for (int i = 0; i < HOSTS.size(); i++) {
             bootHost(HOSTS.get(i));

@@ -2,6 +2,7 @@ package io.starling.cluster.queries.limits;
 
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.memory.Share;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.queries.roads.Atlas;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,8 @@ public final class Commons {
     public enum Room {
         STANDING_QUERIES,
         ONE_SHOTS,
-        SCOUTS
+        SCOUTS,
+        MIRRORS
     }
 
     /** What is counted one by one. */
@@ -54,24 +56,30 @@ public final class Commons {
     /** The most that the node's heap can hold, of which queries get shares. */
     public final long heapBytes;
 
+    public final MirrorLimits mirrorLimits;
     public final Atlas atlas;
 
     private final Accounts accounts;
     private long chargedBytes;
 
-    private Commons(int actor, int actors, long heapBytes, Accounts accounts) {
+    private Commons(int actor, int actors, long heapBytes, MirrorLimits mirrorLimits, Accounts accounts) {
         this.actor = actor;
         this.actors = actors;
         this.heapBytes = heapBytes;
+        this.mirrorLimits = mirrorLimits;
         this.accounts = accounts;
         atlas = accounts.atlas;
     }
 
     /** Returns one for each actor. */
     public static List<Commons> among(int actors, long heapBytes) {
+        return among(actors, heapBytes, MirrorLimits.forHeap(heapBytes));
+    }
+
+    public static List<Commons> among(int actors, long heapBytes, MirrorLimits mirrorLimits) {
         var accounts = new Accounts();
         return IntStream.range(0, actors)
-                .mapToObj(actor -> new Commons(actor, actors, heapBytes, accounts))
+                .mapToObj(actor -> new Commons(actor, actors, heapBytes, mirrorLimits, accounts))
                 .toList();
     }
 

@@ -22,7 +22,7 @@ public final class Costs {
         if (plan.isResting() && plan.trouble != null) {
             return plan.trouble.measuredLoad;
         }
-        double cores = 0;
+        double cores = plan.mirror == null ? 0 : plan.mirror.guests.loadOf(plan);
         for (int part = plan.firstPart; part != PartTable.NONE; part = table.next(part)) {
             Measure measure = atHosts.get(table.id(part));
             cores += table.traffic(part) * DearPlans.LOAD_PER_BYTE + (measure == null ? 0 : measure.load);

@@ -31,8 +31,11 @@ final class DearPlans {
 
     static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A part's id, and the share of the gateway's thread that its changes take. */
-    record Cost(long part, double load) {}
+    /** So many of a mirror's guests can be shed at a time. */
+    private static final int MOST_DEAR_GUESTS = 2000;
+
+    /** The share of the gateway's thread that a guest takes, or the changes of the part with this id. */
+    record Cost(Plan plan, long part, double load) {}
 
     private record Note(double load, double queries, long nanos) {}
 
@@ -48,10 +51,12 @@ final class DearPlans {
     }
 
     private final PartTable table;
+    private final List<Mirror> mirrors;
     private final Map<Plan, Note> notes = new LinkedHashMap<>();
     private long halvedNanos;
 
-    DearPlans(PartTable table, long nowNanos) {
+    DearPlans(PartTable table, List<Mirror> mirrors, long nowNanos) {
+        this.mirrors = mirrors;
         this.table = table;
         halvedNanos = nowNanos;
     }
@@ -82,20 +87,29 @@ final class DearPlans {
                     note(kind.example, new Note(kind.load, Math.rint(kind.queries), nowNanos));
                 }
             }
+            for (Cost cost : ofGuests(Plans.MOST_NAMED)) {
+                if (cost.load > LEAST_NAMED_LOAD) {
+                    note(cost.plan, cost.load, nowNanos);
+                }
+            }
         }
     }
 
-    /** The share of the gateway's thread that the changes of all parts take. */
+    /** The share of the gateway's thread that all guests take, and the changes of all parts. */
     double totalAtGateway() {
-        return IntStream.range(0, table.slots()).mapToDouble(this::loadAt).sum();
+        return IntStream.range(0, table.slots()).mapToDouble(this::loadAt).sum()
+                + mirrors.stream()
+                                .mapToLong(mirror -> mirror.index.queryNanosPerSecond())
+                                .sum()
+                        / 1e9;
     }
 
-    /** The parts that are dear for the gateway's thread, dearest first. */
+    /** What is dear for the gateway's thread, dearest first. A mirror's source is not, since it serves many. */
     List<Cost> atGateway() {
-        List<Cost> costs = new ArrayList<>();
+        List<Cost> costs = ofGuests(MOST_DEAR_GUESTS);
         for (int slot = 0; slot < table.slots(); slot++) {
-            if (loadAt(slot) >= QueryCost.DEAR_NANOS_PER_SECOND / 1e9) {
-                costs.add(new Cost(table.id(slot), loadAt(slot)));
+            if (loadAt(slot) >= QueryCost.DEAR_NANOS_PER_SECOND / 1e9 && !(table.plan(slot) instanceof MirrorSource)) {
+                costs.add(new Cost(table.plan(slot), table.id(slot), loadAt(slot)));
             }
         }
         costs.sort(Comparator.comparingDouble(Cost::load).reversed());
@@ -114,6 +128,19 @@ final class DearPlans {
                                 plan.state() == Plan.State.RESTING && plan.trouble != null
                                         ? plan.trouble.describe()
                                         : "")));
+    }
+
+    private List<Cost> ofGuests(int mostOfEach) {
+        List<Cost> costs = new ArrayList<>();
+        for (Mirror mirror : mirrors) {
+            for (QueryCost cost : mirror.index.dearest(mostOfEach)) {
+                Plan guest = mirror.guests.readerOf(cost.tag());
+                if (guest != null) {
+                    costs.add(new Cost(guest, 0, cost.nanosPerSecond() / 1e9));
+                }
+            }
+        }
+        return costs;
     }
 
     private Collection<Kind> sampleAndHalve() {

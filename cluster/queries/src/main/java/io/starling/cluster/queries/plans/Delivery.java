@@ -5,6 +5,7 @@ import static io.starling.cluster.queries.plans.PartTable.NONE;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.PackedMember;
 import io.starling.cluster.queries.hosts.HostLink;
+import io.starling.cluster.timeline.Reported;
 import io.starling.model.Invariant;
 import java.util.function.Predicate;
 
@@ -35,10 +36,7 @@ final class Delivery {
      * @param usual whether it is live and only members have changed, so that its parts need no look
      */
     void conclude(Plan plan, long snapshot, boolean usual, byte[] bytes, int offset, int length) {
-        if (snapshot < plan.floor) {
-            Invariant.check(false, "A query's result would go back from the snapshot %d to %d", plan.floor, snapshot);
-        }
-        plan.floor = snapshot;
+        raiseFloor(plan, snapshot);
         boolean whole = usual || snapshots.isWhole(plan);
         if (!whole) {
             placer.pause(plan, snapshot);
@@ -56,6 +54,21 @@ final class Delivery {
         } else if (Reach.retreat(plan, table)) {
             placer.interrupt(plan, snapshot, Upset.NARROWED);
         }
+    }
+
+    /** A mirror holds every match, so its result needs no certificate. */
+    void concludeGuest(Plan plan, long snapshot, int members, double lastMeters, byte[] bytes, int offset, int length) {
+        raiseFloor(plan, snapshot);
+        reach.learn(plan, members, lastMeters);
+        plan.audience.onFarthest(plan.number, members, lastMeters);
+        deliver(plan, snapshot, bytes, offset, length, false);
+    }
+
+    private static void raiseFloor(Plan plan, long snapshot) {
+        if (snapshot < plan.floor) {
+            Invariant.check(false, "A query's result would go back from the snapshot %d to %d", plan.floor, snapshot);
+        }
+        plan.floor = snapshot;
     }
 
     /** Each object is in one part at most, so the parts' counts add up. */
@@ -144,8 +157,9 @@ final class Delivery {
             for (HostLink host : snapshots.hosts(plan)) {
                 plan.onTied(host.reported, snapshot);
             }
-            if (plan.scout != null) {
-                plan.onTied(plan.scout.vouched, snapshot);
+            Reported voucher = plan.voucher();
+            if (voucher != null) {
+                plan.onTied(voucher, snapshot);
             }
         }
         plan.onLive(snapshot);

@@ -33,7 +33,7 @@ final class PartSnapshots {
     /** The oldest snapshot from this one on that all its hosts have reported, or 0. */
     long commonFrom(Plan plan, long snapshot) {
         HostLink[] hosts = hosts(plan);
-        int count = hosts.length + (plan.scout == null ? 0 : 1);
+        int count = hosts.length + (plan.voucher() == null ? 0 : 1);
         long common = snapshot;
         for (int agreed = 0, i = 0; agreed < count && common != 0; i = i + 1 == count ? 0 : i + 1) {
             long reported = reported(plan, hosts, i).from(common);
@@ -46,7 +46,7 @@ final class PartSnapshots {
     /** The newest snapshot below this one at which a live plan's reader is exact, given all changes before it. */
     long exactBefore(Plan plan, long snapshot) {
         HostLink[] hosts = hosts(plan);
-        int count = hosts.length + (plan.scout == null ? 0 : 1);
+        int count = hosts.length + (plan.voucher() == null ? 0 : 1);
         long common = snapshot - 1;
         for (int agreed = 0, i = 0; agreed < count && common > plan.exactAt; i = (i + 1) % count) {
             long reported = reported(plan, hosts, i).before(common + 1);
@@ -102,8 +102,8 @@ final class PartSnapshots {
         return plan.hosts;
     }
 
-    /** Its scout follows its hosts. */
+    /** Its voucher follows its hosts. */
     private static Reported reported(Plan plan, HostLink[] hosts, int index) {
-        return index < hosts.length ? hosts[index].reported : Objects.requireNonNull(plan.scout).vouched;
+        return index < hosts.length ? hosts[index].reported : Objects.requireNonNull(plan.voucher());
     }
 }

@@ -10,6 +10,7 @@ import io.starling.cluster.queries.hosts.RegionMap;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
 import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.timeline.Reported;
 import io.starling.cluster.timeline.Timeline;
 import java.util.EnumMap;
 import java.util.List;
@@ -32,6 +33,8 @@ final class Placer {
     final Parts parts;
     final FirstResults firstResults;
     final Scouts scouts;
+    final Mirrors mirrors;
+    final Changeover changeover;
 
     private final Env env;
     private final Hosts hosts;
@@ -47,6 +50,8 @@ final class Placer {
         this.hosts = hosts;
         this.timeline = timeline;
         scouts = new Scouts(env, this, commons);
+        mirrors = new Mirrors(env, hosts, timeline, this, commons);
+        changeover = new Changeover(env, timeline, this);
         parts = new Parts(env, table);
         firstResults =
                 new FirstResults(table, parts, commons.count(Commons.Count.ASKERS_OF_FIRST_RESULTS), env.nanos());
@@ -69,12 +74,15 @@ final class Placer {
     void untie(Plan plan) {
         if (plan.isLive()) {
             plan.enter(Plan.State.STARTING);
-            table.closeShortcut(plan.firstPart);
+            if (plan.mirror == null) {
+                table.closeShortcut(plan.firstPart);
+            }
             for (HostLink host : snapshots.hosts(plan)) {
                 plan.onUntied(host.reported);
             }
-            if (plan.scout != null) {
-                plan.onUntied(plan.scout.vouched);
+            Reported voucher = plan.voucher();
+            if (voucher != null) {
+                plan.onUntied(voucher);
             }
         }
     }
@@ -95,9 +103,10 @@ final class Placer {
         queue.add(plan);
     }
 
-    /** Takes away all its parts. It is not live. */
+    /** Takes away all its parts, or its seat in a mirror. It is not live. */
     void clear(Plan plan, Plan.State state) {
         plan.merge = null;
+        leaveMirror(plan);
         scouts.dismiss(plan);
         parts.endAll(plan);
         backlogs.clear(plan);
@@ -141,6 +150,15 @@ final class Placer {
         boolean shedsParts = plan.wastefulChanges > 0 && plan.parts > 1 && plan.exactAt != 0;
         List<Twins> boxes =
                 plan.search.isNearest() ? surround(plan) : hosts.map().tile(plan.boxesNeeded());
+        if (plan.search.isNearest() && !(plan instanceof Scout)) {
+            Mirror mirror = changeover.choose(plan, boxes);
+            if (mirror != null) {
+                placeInMirror(plan, mirror);
+                return;
+            }
+            leaveMirror(plan);
+            boxes = relieve(plan, boxes);
+        }
         if (boxes.isEmpty() || table.size() + boxes.size() > PartIds.SLOTS) {
             clear(plan, Plan.State.WAITING);
             queue.onPlaced(plan);
@@ -172,7 +190,35 @@ final class Placer {
         plan.charge();
     }
 
-    /** Returns the boxes within a nearest query's ideal reach, and notes how far all others are. */
+    /** Its reader gets a reset, at no snapshot before one at which it was exact. */
+    private void placeInMirror(Plan plan, Mirror mirror) {
+        queue.onPlaced(plan);
+        if (!mirror.equals(plan.mirror)) {
+            clear(plan, Plan.State.WAITING);
+        }
+        plan.floor = Math.max(plan.floor, plan.exactAt);
+        plan.exactAt = 0;
+        mirror.admit(plan);
+        plan.enter(Plan.State.STARTING);
+        plan.charge();
+    }
+
+    private static void leaveMirror(Plan plan) {
+        if (plan.mirror != null) {
+            plan.mirror.guests.remove(plan);
+            plan.mirror = null;
+            plan.floor = Math.max(plan.floor, plan.exactAt);
+        }
+    }
+
+    /** The boxes within a nearest query's ideal reach, or none if that touches a hole. */
+    List<Twins> boxesWithinReach(Plan plan) {
+        return plan.idealMeters == Double.POSITIVE_INFINITY && plan.search.confines == null
+                ? hosts.map().tileGlobe()
+                : hosts.map().tile(plan.boxesNeeded());
+    }
+
+    /** Returns the same for one that is being placed, and notes how far all others are. */
     private List<Twins> surround(Plan plan) {
         RegionMap map = hosts.map();
         Twins home = map.at(plan.lonE7, plan.latE7);
@@ -183,16 +229,17 @@ final class Placer {
         if (scout != null && home != null) {
             Reach.consult(plan, scout, home.box());
         }
-        List<Twins> boxes = home != null && insideMeters >= plan.idealMeters
-                ? List.of(home)
-                : plan.idealMeters == Double.POSITIVE_INFINITY && plan.search.confines == null
-                        ? map.tileGlobe()
-                        : map.tile(plan.boxesNeeded());
+        List<Twins> boxes = home != null && insideMeters >= plan.idealMeters ? List.of(home) : boxesWithinReach(plan);
         plan.reachMeters = plan.idealMeters;
         plan.wastefulChanges = 0;
         plan.clearMeters =
                 map.isCoveredBy(boxes.size()) ? Double.POSITIVE_INFINITY : Math.max(insideMeters, plan.idealMeters);
-        List<Twins> fewer = home == null ? null : scouts.relieve(plan, map, home, boxes.size());
+        return boxes;
+    }
+
+    /** Returns those of the boxes for which it has no scout's word. */
+    private List<Twins> relieve(Plan plan, List<Twins> boxes) {
+        List<Twins> fewer = scouts.relieve(plan, hosts.map(), boxes.size());
         if (fewer == null) {
             scouts.dismiss(plan);
         }

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query, and how it is answered: by parts in regions that hold each place of its footprint exactly once. Whatever
+ * One query, and how it is answered: by parts in regions that hold each place of its footprint exactly once, or by a mirror. Whatever
  * goes wrong or changes, the plan is interrupted and placed again, and goes on from what its reader holds.
  *
  * <p>It lasts as long as its query has a name. Results and moves store only numbers in it, and so do most placings,
@@ -94,6 +94,12 @@ public abstract class Plan {
     /** What guards the boxes within its reach in which it has no part, if there are any. */
     @Nullable
     Scout scout;
+
+    /** What answers it in place of parts, and its seat among that one's {@link Guests}. */
+    @Nullable
+    Mirror mirror;
+
+    int seat;
 
     /** How far a nearest query's boxes were chosen to reach, and how far they should if it were placed now. */
     double reachMeters;
@@ -243,6 +249,11 @@ public abstract class Plan {
         state = (byte) next.ordinal();
     }
 
+    /** The snapshots of its mirror or its scout, for which it waits as for one more host. */
+    final @Nullable Reported voucher() {
+        return mirror != null ? mirror.vouched : scout != null ? scout.vouched : null;
+    }
+
     /** Whether it has one part whose entries are its reader's changes as they stand. */
     final boolean passesThrough() {
         return parts == 1 && merge == null && !namesLeavers && backlog == Backlogs.NONE;
@@ -265,7 +276,8 @@ public abstract class Plan {
 
     /** Charges what it takes now, at the gateway and at its hosts. A piece of an area is on its way, and then there. */
     final void charge() {
-        long bytes = search.heapBytes() + keptBytes() + (long) parts * search.partBytes + 2 * areaBytes;
+        long copies = mirror == null ? parts : 1;
+        long bytes = search.heapBytes() + keptBytes() + copies * search.partBytes + 2 * areaBytes;
         charge(state() == State.IDLE ? 0 : bytes);
     }
 

@@ -70,7 +70,7 @@ public final class Plans implements Hosts.Listener {
         migration = new Migration(env, hosts, placer);
         publisher = new Publisher(placer, reach, migration::mayNarrow);
         resting = new Resting(hosts, placer, publisher);
-        dear = new DearPlans(table, env.nanos());
+        dear = new DearPlans(table, placer.mirrors.all, env.nanos());
         costs = new Costs(table);
         this.follows = follows;
         idQueries = new IdQueries(follows);
@@ -244,10 +244,11 @@ public final class Plans implements Hosts.Listener {
         migration.onCut(publisher);
     }
 
-    /** Places some of the plans that wait, and returns whether more do. */
+    /** Places some of the plans that wait, and returns whether another turn would do more. */
     public boolean placeSome() {
+        boolean changingOver = placer.changeover.turn(publisher);
         placer.placeSome(publisher::onPlaced);
-        return placer.queue.hasDue();
+        return placer.queue.hasDue() || changingOver || placer.mirrors.haveWork();
     }
 
     /** Adds to the orders that are about to leave. Returns whether first results will need more cuts. */
@@ -271,6 +272,11 @@ public final class Plans implements Hosts.Listener {
         placer.scouts.publish(publisher);
     }
 
+    /** Lets the queries that mirrors answer go on. Returns whether they have any news. */
+    public boolean serveGuests() {
+        return placer.mirrors.serve(publisher);
+    }
+
     /** Like {@link #publishAll}, for the queries by id. */
     public void publishFollowed() {
         idQueries.publish(env.nanos());
@@ -283,9 +289,11 @@ public final class Plans implements Hosts.Listener {
             return;
         }
         for (DearPlans.Cost cost : strain.toShed(dear::atGateway, DearPlans.Cost::load, total)) {
-            int part = table.find(cost.part());
-            if (part != NONE) {
-                giveWay(part, Resting.Cause.GATEWAY_TIME, cost.load());
+            if (cost.plan().mirror != null) {
+                dear.note(cost.plan(), cost.load(), env.nanos());
+                resting.setGuestAside(cost.plan(), cost.load(), env.nanos());
+            } else if (table.find(cost.part()) != NONE) {
+                giveWay(table.find(cost.part()), Resting.Cause.GATEWAY_TIME, cost.load());
             }
         }
     }
@@ -296,6 +304,8 @@ public final class Plans implements Hosts.Listener {
         idQueries.review(env.nanos(), this::resume);
         dear.tick(env.nanos());
         costs.tick(env.nanos());
+        placer.changeover.review(publisher);
+        placer.mirrors.review();
         placer.tidy();
         publisher.tidy(timeline.newest() - UNTIDY_MICROS);
     }
@@ -313,8 +323,8 @@ public final class Plans implements Hosts.Listener {
     private void move(Plan plan, Request request) {
         placer.untie(plan);
         reach.move(plan, table, request.lonE7(), request.latE7());
+        plan.floor = Math.max(timeline.newest(), plan.exactAt);
         plan.exactAt = 0;
-        plan.floor = timeline.newest();
         if (plan.state() != Plan.State.RESTING) {
             placer.enqueue(plan);
         }

@@ -24,11 +24,12 @@ final class Publisher {
     /** This many plans are fetched into the cache together, ahead of their turns. */
     private static final int BATCH = 64;
 
+    final Delivery delivery;
+
     private final Placer placer;
     private final PartTable table;
     private final PartSnapshots snapshots;
     private final Backlogs backlogs;
-    private final Delivery delivery;
     private final NetChange netChange = new NetChange();
     private final PartialEntries.Reader held = new PartialEntries.Reader();
     private final ChangeReader changeReader = new ChangeReader();

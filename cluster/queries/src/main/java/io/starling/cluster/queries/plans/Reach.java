@@ -198,6 +198,15 @@ final class Reach {
                 : Verdict.EXACT;
     }
 
+    /** Sets the ideal reach of a plan that has its result from a mirror. */
+    void learn(Plan plan, int members, double lastMeters) {
+        Search search = plan.search;
+        double meters = lastMeters * (1 + 1 / Math.sqrt(search.k)) + SLACK_METERS;
+        plan.idealMeters = members < search.k ? search.limitMeters : Math.min(search.limitMeters, meters);
+        plan.blindTries = 0;
+        remember(plan);
+    }
+
     /**
      * Takes a plan that a region has put off, and returns whether it should start again from its own box. That is so if
      * its matches were closing in. They are then likely to be multiplying, and its far parts would change ever faster for

@@ -51,7 +51,10 @@ final class Resting {
     /** Why a plan last had to give way. */
     static final class Trouble {
         private final Cause cause;
-        private final Route route;
+
+        /** Null for the guest of a mirror. */
+        private final @Nullable Route route;
+
         private final double load;
         final double measuredLoad;
         private final long restNanos;
@@ -59,7 +62,7 @@ final class Resting {
         /** When its rest may end, and then when it did. */
         private long endNanos;
 
-        private Trouble(Cause cause, Route route, double load, long restNanos, long nowNanos) {
+        private Trouble(Cause cause, @Nullable Route route, double load, long restNanos, long nowNanos) {
             this.cause = cause;
             this.route = route;
             this.load = Math.min(load, MOST_AWAITED_LOAD);
@@ -85,7 +88,7 @@ final class Resting {
         }
 
         String describe() {
-            return cause.words.replace("%s", "Region " + route.link);
+            return route == null ? cause.words : cause.words.replace("%s", "Region " + route.link);
         }
     }
 
@@ -115,14 +118,9 @@ final class Resting {
         if (cause == Cause.HOST_MAP && goesToTwinWithMap(plan, route, nowNanos)) {
             return;
         }
-        Trouble last = plan.trouble;
-        long restNanos = last != null && nowNanos - last.endNanos < RELAPSE_NANOS
-                ? Math.min(MOST_REST_NANOS, Math.max(LEAST_RELAPSE_NANOS, 2 * last.restNanos))
-                : 0;
-        Trouble trouble = new Trouble(cause, route, load, restNanos, nowNanos);
-        plan.trouble = trouble;
+        Trouble trouble = noteTrouble(plan, cause, route, load, nowNanos);
         Twins twins = hosts.map().twinsOf(route.box);
-        if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
+        if (twins != null && trouble.restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
             Route twin = twins.find(
                     other -> !other.equals(route) && other.link.takeTime(trouble.load, Strain.Fill.AMPLE, nowNanos));
             if (twin != null) {
@@ -131,6 +129,13 @@ final class Resting {
             }
         }
         rest(plan, trouble);
+    }
+
+    /** Takes a plan out of its mirror, for which the gateway has no time. */
+    void setGuestAside(Plan guest, double load, long nowNanos) {
+        if (publisher.interrupt(guest, Upset.RESTED)) {
+            rest(guest, noteTrouble(guest, Cause.GATEWAY_TIME, null, load, nowNanos));
+        }
     }
 
     /** @param load the share of the gateway's thread that is taken */
@@ -159,6 +164,15 @@ final class Resting {
                 plans.add(plan);
             }
         }
+    }
+
+    private static Trouble noteTrouble(Plan plan, Cause cause, @Nullable Route route, double load, long nowNanos) {
+        Trouble last = plan.trouble;
+        long restNanos = last != null && nowNanos - last.endNanos < RELAPSE_NANOS
+                ? Math.min(MOST_REST_NANOS, Math.max(LEAST_RELAPSE_NANOS, 2 * last.restNanos))
+                : 0;
+        plan.trouble = new Trouble(cause, route, load, restNanos, nowNanos);
+        return plan.trouble;
     }
 
     /** A host that is new lacks the map for all its parts, so this is no relapse. */
@@ -193,7 +207,9 @@ final class Resting {
         double load = trouble.presumedLoad(nowNanos);
         for (Twins twins : hosts.map().tile(plan.boxesNeeded())) {
             Route route = twins.choose(plan.salt, nowNanos);
-            boolean troubled = trouble.cause == Cause.HOST_TIME && twins.box().overlaps(trouble.route.box);
+            boolean troubled = trouble.cause == Cause.HOST_TIME
+                    && trouble.route != null
+                    && twins.box().overlaps(trouble.route.box);
             if (troubled && !route.link.takeTime(load, fill, nowNanos)) {
                 route = twins.find(twin -> twin.link.takeTime(load, fill, nowNanos));
             }

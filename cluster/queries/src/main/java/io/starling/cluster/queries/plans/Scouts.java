@@ -80,8 +80,9 @@ final class Scouts implements Audience {
      * @param reached how many boxes are within its ideal reach, in which the map has no hole
      */
     @Nullable
-    List<Twins> relieve(Plan plan, RegionMap map, Twins home, int reached) {
-        if (!isSpread(reached, map) || plan instanceof Scout) {
+    List<Twins> relieve(Plan plan, RegionMap map, int reached) {
+        Twins home = isSpread(reached, map) ? map.at(plan.lonE7, plan.latE7) : null;
+        if (home == null) {
             return null;
         }
         Scout scout = readyFor(plan);

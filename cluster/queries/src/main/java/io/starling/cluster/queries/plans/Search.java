@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Query;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.queries.mirrors.MirrorKey;
 import io.starling.index.TagWatches;
 import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Box;
@@ -35,6 +37,7 @@ public final class Search {
 
     private static final int USUAL_TAGS = 8;
     private static final int[][] NO_TAGS = {};
+    private static final int[] NO_KEYS = {};
 
     /** For each followed id, at the gateway and at the ledger. */
     private static final int FOLLOWED_BYTES = 900;
@@ -50,6 +53,10 @@ public final class Search {
 
     /** For a nearest query: lists of hashes, such that every match has a tag of each list. */
     final int[][] neededTags;
+
+    /** Those of its {@link #keys}, which would take far more memory. */
+    final int[] keyHashes;
+
     /** That of a circle or an area. */
     final @Nullable Footprint footprint;
 
@@ -102,6 +109,7 @@ public final class Search {
         k = query.getNearest().getK();
         filter = query.hasNearest() ? query.getFilter().toByteString() : ByteString.EMPTY;
         neededTags = query.hasNearest() ? neededTags(query.getFilter()) : NO_TAGS;
+        keyHashes = query.hasNearest() && !byRoad ? hashesOf(MirrorKey.candidatesOf(query.getFilter())) : NO_KEYS;
         double maxMeters =
                 query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
         limitMeters = canMatch(query.getFilter()) ? maxMeters : 0;
@@ -174,6 +182,26 @@ public final class Search {
         Polygons area = confines;
         // Every plan has a part at its centre, and so at least one.
         return area == null ? near : near.and(box -> box.contains(lonE7, latE7) || area.touches(box, aheadSeconds));
+    }
+
+    /** The keys of the mirrors that can answer a nearest query. */
+    List<MirrorKey> keys() {
+        return MirrorKey.candidatesOf(Encodings.parse(Filter.parser(), filter));
+    }
+
+    boolean hasKey(MirrorKey key) {
+        for (int hash : keyHashes) {
+            if (hash == key.hashCode()) {
+                return keys().contains(key);
+            }
+        }
+        return false;
+    }
+
+    private static int[] hashesOf(List<MirrorKey> keys) {
+        int[] hashes = new int[keys.size()];
+        Arrays.setAll(hashes, i -> keys.get(i).hashCode());
+        return hashes;
     }
 
     private static int[][] neededTags(Filter filter) {

@@ -11,6 +11,7 @@ enum Upset {
     RESCUED("a twin outran their host"),
     MOVED("a region retired, shares changed, or a host was well again"),
     LOST("a region or a session ended, or a region had forgotten what their subscriber held"),
+    MIRRORED("they came to a mirror or left one"),
     RESTED("a host or the gateway was short of time or memory");
 
     private final String when;

@@ -1,0 +1,214 @@
+package io.starling.cluster.queries.plans;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
+import io.starling.cluster.queries.hosts.Hosts;
+import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.mirrors.MirrorKey;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
+import io.starling.cluster.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens and closes the {@link Mirror}s, and is their sources' audience. Each key has a <em>balance</em>, in parts, which
+ * fades with time. A mirror opens when that reaches a price, and closes when it is spent or the mirror is too large.
+ */
+final class Mirrors implements Audience {
+    private static final Logger LOG = LoggerFactory.getLogger(Mirrors.class);
+
+    /** A balance halves in this time, each guest is visited once, and a mirror must be filled. */
+    static final long LAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** One-shot queries that come less often are no reason to keep one. */
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** Each is one more host for the streams of its guests to keep track of. */
+    private static final int MOST = 16;
+
+    /** A key earns only while its queries reach more boxes than this on average, so a common tag is never tried. */
+    private static final int FEW_BOXES = 2;
+
+    /** A source has a part in each. */
+    private static final int PRICE_PER_BOX = 16;
+
+    /** A mirror that closes leaves a debt of about ten times what it cost to fill. */
+    private static final int BYTES_PER_OWED_PART = 128;
+
+    private static final int HEAP_PARTS = 16;
+    private static final long FIRST_BYTES_PER_SECOND = 32 << 20;
+    private static final long FADING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** In the order of their opening. One that is closed stays until its guests have left. */
+    final List<Mirror> all = new ArrayList<>();
+
+    private final Env env;
+    private final Hosts hosts;
+    private final Timeline timeline;
+    private final Placer placer;
+    private final MirrorLimits limits;
+    private final QueryRoom room;
+    private final FirstResultPace pace;
+    private final Touched touched = new Touched();
+    private final MirrorCredit credit = new MirrorCredit();
+    private int opened;
+    private long fadedNanos;
+
+    Mirrors(Env env, Hosts hosts, Timeline timeline, Placer placer, Commons commons) {
+        this.env = env;
+        this.hosts = hosts;
+        this.timeline = timeline;
+        this.placer = placer;
+        limits = commons.mirrorLimits;
+        room = commons.room(Commons.Room.MIRRORS, env.room(), HEAP_PARTS);
+        pace = new FirstResultPace(env.nanos());
+        fadedNanos = env.nanos();
+    }
+
+    /** The plan's own mirror if that is open, or else the smallest that is ready and holds all its matches. */
+    @Nullable
+    Mirror readyFor(Plan plan) {
+        if (plan.mirror != null && plan.mirror.isReady()) {
+            return plan.mirror;
+        }
+        Mirror best = null;
+        for (int i = 0; i < all.size(); i++) {
+            Mirror mirror = all.get(i);
+            if (mirror.isReady()
+                    && (best == null || mirror.index.objects() < best.index.objects())
+                    && plan.search.hasKey(mirror.key)) {
+                best = mirror;
+            }
+        }
+        return best;
+    }
+
+    /** A nearest query that no mirror can answer is being placed, and reaches so many boxes. */
+    void onPlacedWithout(Search search, int boxes) {
+        for (int i = 0; i < search.keyHashes.length && boxes != FEW_BOXES && boxes > 0; i++) {
+            double balance = credit.add(search.keyHashes[i], boxes - FEW_BOXES);
+            if (boxes > FEW_BOXES && balance >= price() && mayOpen(search)) {
+                credit.add(search.keyHashes[i], -balance);
+                open(search.keys().get(i), balance);
+            }
+        }
+    }
+
+    /** Gives the guests their changes. Returns whether any mirror has settled a snapshot. */
+    boolean serve(Publisher publisher) {
+        publisher.publish(this);
+        boolean settled = false;
+        for (int i = 0; i < all.size(); i++) {
+            Mirror mirror = all.get(i);
+            mirror.source.noteExactBefore(Long.MAX_VALUE);
+            if (mirror.bytes() > limits.mostBytes() || mirror.lacksRoom()) {
+                close(mirror, "it is too large");
+            }
+            settled |= !mirror.isClosed() && mirror.turn(publisher.delivery);
+        }
+        if (!all.isEmpty() && room.isOverdrawn()) {
+            close(Collections.max(all, Comparator.comparingLong(Mirror::bytes)), "memory is short");
+        }
+        return settled;
+    }
+
+    boolean haveWork() {
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).hasWork()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Called several times a second. */
+    void review() {
+        long now = env.nanos();
+        double factor = 1;
+        if (now - fadedNanos >= FADING_NANOS) {
+            factor = Math.pow(0.5, (double) (now - fadedNanos) / LAP_NANOS);
+            fadedNanos = now;
+            credit.fade(factor);
+        }
+        for (Mirror mirror : all) {
+            mirror.balance *= factor;
+            mirror.usedNanos = mirror.guests.size() > 0 ? now : mirror.usedNanos;
+            if (mirror.balance < 0 || now - mirror.usedNanos > (mirror.isReady() ? LINGER_NANOS : LAP_NANOS)) {
+                close(mirror, "it saves too little");
+            }
+        }
+    }
+
+    @Override
+    public boolean isReading() {
+        return true;
+    }
+
+    @Override
+    public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
+        for (int i = 0; i < all.size(); i++) {
+            if (all.get(i).source.number == number) {
+                all.get(i).onChange(snapshot, change, offset, length);
+            }
+        }
+    }
+
+    @Override
+    public Touched touched() {
+        return touched;
+    }
+
+    @Override
+    public FirstResultPace pace() {
+        return pace;
+    }
+
+    @Override
+    public QueryRoom room() {
+        return room;
+    }
+
+    @Override
+    public long firstBytesPerSecond() {
+        return FIRST_BYTES_PER_SECOND;
+    }
+
+    private long price() {
+        return limits.leastPrice() + (long) PRICE_PER_BOX * hosts.map().all().size();
+    }
+
+    /** One is filled at a time, since it may make the next needless. */
+    private boolean mayOpen(Search search) {
+        return all.size() < MOST
+                && (all.isEmpty() || all.get(all.size() - 1).isReady())
+                && room.fits((long) search.partBytes * hosts.map().all().size(), true);
+    }
+
+    private void open(MirrorKey key, double balance) {
+        var source = new MirrorSource(this, ++opened, key, placer.snapshots, timeline.newest());
+        var mirror = new Mirror(key, source, placer);
+        mirror.balance = balance;
+        mirror.usedNanos = env.nanos();
+        all.add(mirror);
+        placer.enqueue(source);
+    }
+
+    private void close(Mirror mirror, String why) {
+        if (!mirror.isClosed()) {
+            LOG.info(
+                    "Closed a mirror of {} objects for {} queries, since {}",
+                    mirror.index.objects(),
+                    mirror.guests.size(),
+                    why);
+            long bytes = Math.min(mirror.bytes(), limits.mostBytes());
+            credit.add(mirror.key.hashCode(), -(double) bytes / BYTES_PER_OWED_PART);
+            mirror.close();
+        }
+    }
+}
