@@ -91,12 +91,12 @@ public final class Restores {
                 .build();
     }
 
-    /** Whether an exported object is present by a report from before this snapshot, and has been written in its space. */
+    /** Whether an exported object is present, or a member, by a report from before this snapshot, and has been written in its space. */
     public static boolean wasPresentBefore(long snapshot, StoredObject held, long now) {
         return held.getPlaced()
                 && held.getSourcesCount() == 0
                 && held.getReported() < snapshot
-                && (held.getExpires() == 0 || held.getExpires() > now);
+                && (held.getExpires() == 0 || held.getExpires() > now || held.getVisitsCount() > 0);
     }
 
     public static boolean isMarked(StoredObject held) {

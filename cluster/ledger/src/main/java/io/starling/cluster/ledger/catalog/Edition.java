@@ -98,6 +98,10 @@ public final class Edition {
         return precedesObjects && source != null && reported <= source.getSnapshot();
     }
 
+    public boolean isFromAnyOf(Lineage backups) {
+        return source != null && backups.covers(source);
+    }
+
     /** Whether a caller has put it over an earlier one, so that no backup knows of the visits that it begins. */
     public boolean isOwnChange() {
         return serial != fence && source == null;

@@ -118,7 +118,7 @@ final class Arrears {
             judge.fire();
             judge.reread(slot);
             judge.object.assume(changes.size() > 1 ? changes.get(1).before() : null);
-            judge.judge(false, judge.snapshot / 1000);
+            judge.judgeRelabelled(change.before());
             judge.fire();
             deferrals.removeOldest(slot);
         }

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.fences;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.model.ObjectState;
 
@@ -24,6 +25,9 @@ public interface Fleet {
     boolean matches(int slot, LabelFilter filter);
 
     Traits traits(int slot);
+
+    /** Whether a restore has given it its state from the edition's backup, or from a later one. */
+    boolean hasBackupOf(int slot, Edition edition);
 
     /** How much of the cluster's downtime came before this snapshot time. */
     long downMicrosBefore(long snapshot);

@@ -19,6 +19,7 @@ import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class Judge {
 
     final SlotTimers dwells = new SlotTimers();
 
+    final RestoreEnds restoreEnds = new RestoreEnds();
     final Lookahead lookahead = new Lookahead();
     Editions editions = new Catalog().editions;
     /** How many editions the table's steps have made. */
@@ -421,6 +423,18 @@ final class Judge {
 
     /** Judges what was read again. The events get this time. */
     void judge(boolean reported, long millis) {
+        judge(reported, millis, edition -> false);
+    }
+
+    /** The same after a change that has left its report alone. A fence that it awaits only lets it go, if the change says so. */
+    void judgeRelabelled(Traits earlier) {
+        judge(
+                false,
+                snapshot / 1000,
+                edition -> object.awaits(edition, restoreEnds) && !object.hasCeasedToMatch(edition, earlier));
+    }
+
+    private void judge(boolean reported, long millis, Predicate<Edition> awaited) {
         meter.add(visits.countOf(object.slot));
         int visit = visits.first(object.slot);
         if (!exact && visit != Visits.NONE && reported) {
@@ -448,7 +462,9 @@ final class Judge {
             }
             int next = visits.next(visit);
             if (holding == visits.fence(visit)) {
-                if (visits.has(visit, Visits.LEAVING) && (!exact || expiry(object.state) > served)) {
+                if (visits.has(visit, Visits.LEAVING)
+                        && (!exact || expiry(object.state) > served)
+                        && !awaited.test(candidates.get(i, editions))) {
                     visits.setDeparture(visit, null);
                     unarmed = true;
                 }
@@ -457,7 +473,7 @@ final class Judge {
                         && visits.has(visit, Visits.DWELLS)
                         && !visits.has(visit, Visits.DWELT);
                 i++;
-            } else {
+            } else if (!awaited.test(editionOf(visit))) {
                 depart(visit, millis);
             }
             visit = next;
@@ -470,7 +486,9 @@ final class Judge {
             cross(millis);
         }
         for (int i = 0; i < gained.size(); i++) {
-            arrive(gained.get(i, editions), millis);
+            if (!awaited.test(gained.get(i, editions))) {
+                arrive(gained.get(i, editions), millis);
+            }
         }
         arm();
     }
@@ -524,10 +542,7 @@ final class Judge {
         int visit = visits.find(object.slot, edition.fence);
         if (visit == Visits.NONE && restored && object.placed) {
             if (visits.first(object.slot) == Visits.NONE) {
-                // One that has expired since the backup gets the rest of its time, as after any outage.
-                visits.setDownMicros(
-                        object.slot,
-                        downMicros - (object.isPresent(snapshot) ? 0 : snapshot - Math.min(snapshot, exported)));
+                resumeWait(exported);
                 if (!exact) {
                     // It decides the reason of an enter in this step.
                     before.expires = ObjectState.NEVER;
@@ -551,13 +566,19 @@ final class Judge {
         unarmed = true;
     }
 
+    /** For the object's first visit. One that has expired gets the rest of its time, as after any outage. */
+    private void resumeWait(long exported) {
+        visits.setDownMicros(
+                object.slot, downMicros - (object.isPresent(snapshot) ? 0 : snapshot - Math.min(snapshot, exported)));
+    }
+
     /** Ends the object's visit if the backup has a later one that still holds. Returns whether it did. */
-    boolean endBefore(Edition edition, StoredVisit later) {
+    boolean endBefore(Edition edition, StoredVisit later, boolean evenIfExpired) {
         int visit = visits.find(object.slot, edition.fence);
         boolean ends = visit != Visits.NONE
                 && visits.snapshot(visit) < later.getSnapshot()
                 && visits.enteredMillis(visit) != later.getEntered()
-                && mayVisit(edition);
+                && mayVisit(edition, evenIfExpired);
         if (ends) {
             leave(visit, edition, Reason.MOVED, new Sighting(object.state, later.getEntered()));
         }
@@ -594,18 +615,22 @@ final class Judge {
     }
 
     /** Begins a visit from a backup with an event, if it holds and the object lacks it. Returns whether it did. */
-    boolean reenter(Edition edition, StoredVisit stored) {
-        boolean begins = visits.find(object.slot, edition.fence) == Visits.NONE && mayVisit(edition);
+    boolean reenter(Edition edition, StoredVisit stored, boolean evenIfExpired, long exported) {
+        boolean begins = visits.find(object.slot, edition.fence) == Visits.NONE && mayVisit(edition, evenIfExpired);
         if (begins) {
+            boolean isFirst = !isVisitor();
             enter(edition, Reason.MOVED, stored.getEntered(), Visits.FOUND_INSIDE);
+            if (isFirst && !object.isPresent(snapshot)) {
+                resumeWait(exported);
+            }
         }
         return begins;
     }
 
     /** A backup's visit may be waiting for its object to come back. */
-    private boolean mayVisit(Edition edition) {
+    private boolean mayVisit(Edition edition, boolean evenIfExpired) {
         return edition.leaveAfterMicros > 0
-                ? object.isPresent(snapshot) && object.matches(edition)
+                ? (evenIfExpired ? object.placed : object.isPresent(snapshot)) && object.matches(edition)
                 : object.isInside(edition, snapshot);
     }
 

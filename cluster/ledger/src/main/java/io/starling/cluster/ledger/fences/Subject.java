@@ -51,6 +51,20 @@ final class Subject {
                         || (assumed == null ? fleet.matches(slot, edition.filter) : assumed.test(edition.filter)));
     }
 
+    /** Whether it has passed the filter with these traits, and no longer does. */
+    boolean hasCeasedToMatch(Edition edition, Traits earlier) {
+        return edition.filter != null && !matches(edition) && earlier.matcher().test(edition.filter);
+    }
+
+    /** Whether the restore that has put the fence has yet to come to it, and may replace its report. */
+    boolean awaits(Edition edition, RestoreEnds ends) {
+        return placed
+                && edition.mayOutdate(state.reported)
+                && state.reported <= edition.snapshot
+                && ends.of(edition.space, slot) < edition.snapshot
+                && !fleet.hasBackupOf(slot, edition);
+    }
+
     boolean sharesSpace(Edition edition) {
         return edition.space == fleet.space(slot);
     }

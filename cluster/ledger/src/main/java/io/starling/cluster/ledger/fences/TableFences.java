@@ -12,6 +12,7 @@ import io.starling.cluster.rows.Row;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceHead;
 import io.starling.cluster.wire.FencePage;
+import io.starling.cluster.wire.RestoreEnd;
 import io.starling.cluster.wire.Step;
 import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
@@ -390,12 +391,17 @@ public final class TableFences {
                     judge.object.state.epoch == stored.getEpoch() && judge.object.state.seq == stored.getSeq();
             boolean decides = testimony.follows() && hasItsReport;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
-                boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue());
                 boolean holds = judge.object.isInside(visit.getKey(), judge.snapshot);
                 boolean isNewHere = !testimony.own() && visit.getValue().getSnapshot() > testimony.sharedThrough();
+                // Otherwise this table has seen the object expire, and its wait has run out here.
+                boolean evenIfExpired = testimony.beginsVisits()
+                        && hasItsReport
+                        && (isNewHere || (restored && stored.getReported() > testimony.sharedThrough()));
+                boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue(), evenIfExpired);
                 boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && isNewHere));
                 boolean changed = restored || (!continues && (begins || (decides && holds)));
-                boolean begun = (ended || (changed && wasHere)) && judge.reenter(visit.getKey(), visit.getValue());
+                boolean begun = (ended || (changed && wasHere))
+                        && judge.reenter(visit.getKey(), visit.getValue(), evenIfExpired, exported);
                 boolean adds = continues ? holds : restored && !wasHere;
                 if (adds || begun || testimony.dates()) {
                     judge.restore(visit.getKey(), visit.getValue(), adds, exported);
@@ -421,10 +427,24 @@ public final class TableFences {
         }
     }
 
-    /** A restore has ended, so the object's place stands. It meets the restore's fences in a later turn, if it has not yet. */
-    public void onRestoreEnded(int slot) {
-        if (active && judge.editionsAwait && arrears.mayAwaitRestore(slot)) {
-            arrears.defer(slot, fleet.traits(slot));
+    /**
+     * A restore has ended, so these objects' places stand. Each meets the restore's fences in a later turn, if it has not yet.
+     *
+     * @param slots the space's, in the part of the table that begins at {@code from}
+     */
+    public void onRestoreEnded(int space, long from, int[] slots) {
+        if (!active || !judge.editionsAwait || slots.length == 0) {
+            return;
+        }
+        judge.restoreEnds.add(RestoreEnd.newBuilder()
+                .setSpace(space)
+                .setSlot(Math.toIntExact(from))
+                .setSnapshot(judge.snapshot)
+                .build());
+        for (int slot : slots) {
+            if (arrears.mayAwaitRestore(slot)) {
+                arrears.defer(slot, fleet.traits(slot));
+            }
         }
     }
 
@@ -468,6 +488,7 @@ public final class TableFences {
                 .setNextSlot(scan.nextSlot)
                 .setSweptSlot(scan.sweptSlot)
                 .setDebt(judge.meter.debt)
+                .addAllRestoreEnds(judge.restoreEnds.all())
                 .setLimit(limit)
                 .setUpSince(judge.upSince)
                 .setLastEvent(judge.events.lastSnapshot)
@@ -495,6 +516,7 @@ public final class TableFences {
         scan.nextSlot = head.getNextSlot();
         scan.sweptSlot = head.getSweptSlot();
         judge.meter.debt = head.getDebt();
+        head.getRestoreEndsList().forEach(judge.restoreEnds::add);
         limit = head.getLimit();
         judge.upSince = head.getUpSince();
         judge.downMicros = downMicros;

@@ -16,7 +16,6 @@ import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowRule;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -150,7 +149,7 @@ final class RestoreEffects {
             new Restoration(table, slot, row, bytes, ended, Standing.LATER, table.losses.rank(ended, table.markClock))
                     .save(slot, this, watcher);
         }
-        Arrays.stream(slots).forEach(table.fences::onRestoreEnded);
+        table.fences.onRestoreEnded(space, from, slots);
         if (!Lineage.of(nothing.getTarget()).covers(nothing.getBackup())) {
             table.spaces.addAncestors(space, Standing.lineageOf(nothing));
         }
@@ -175,7 +174,7 @@ final class RestoreEffects {
                 : Standing.of(backup, from, Lineage.NONE, table.losses);
         // It has been written here, but nothing shows that this came after its end there.
         boolean isUnproved = row.follows(RowRule.PROVED_RESTORES)
-                && table.isPresent(slot)
+                && (table.isPresent(slot) || table.fences.visitCountOf(slot) > 0)
                 && !table.pages.record(slot).isRestored()
                 && table.pages.record(slot).applied() < backup.getBackup().getSnapshot();
         return standing == Standing.LATER && isUnproved ? Standing.PERHAPS_LATER : standing;

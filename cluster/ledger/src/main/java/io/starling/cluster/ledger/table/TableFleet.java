@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import io.starling.api.Fields;
 import io.starling.api.rows.FieldSet;
+import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.fences.Fleet;
 import io.starling.cluster.ledger.fences.Traits;
@@ -63,6 +64,12 @@ final class TableFleet implements Fleet {
     public Traits traits(int slot) {
         table.fields.read(slot, fields);
         return new Traits(table.labels(slot).shown(), fields.count() == 0 ? ByteString.EMPTY : fields.encoded());
+    }
+
+    @Override
+    public boolean hasBackupOf(int slot, Edition edition) {
+        Provenance from = new LabelDraft(table.labels(slot)).provenance;
+        return edition.isFromAnyOf(from.sources) || edition.isFromAnyOf(from.seenIn);
     }
 
     @Override

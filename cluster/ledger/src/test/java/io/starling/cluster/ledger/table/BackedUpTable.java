@@ -134,13 +134,28 @@ final class BackedUpTable {
 
     /** Returns the ids that it names. */
     Set<String> restore(Backup backup) {
-        StoredObject origin = StoredObject.newBuilder()
+        Set<String> named = restoreObjects(backup);
+        var end = Forget.newBuilder().setGoneSeconds(1_000_000).setRestored(originOf(backup));
+        take(
+                List.of(),
+                List.of(Write.newBuilder().setOp(Write.Op.FORGET).setForget(end).build()));
+        named.addAll(lacking(backup, steps.outcomes.get(0) == Outcome.CONFLICT));
+        return named;
+    }
+
+    private StoredObject originOf(Backup backup) {
+        return StoredObject.newBuilder()
                 .setExported(backup.id.getSnapshot())
                 .setCluster(backup.id.getOrigin())
                 .setBackup(backup.id)
                 .addAllAncestors(backup.ancestors)
                 .setTarget(id(Long.MAX_VALUE))
                 .build();
+    }
+
+    /** The same without the last pass. */
+    Set<String> restoreObjects(Backup backup) {
+        StoredObject origin = originOf(backup);
         Set<String> named = new TreeSet<>();
         Map<String, StoredObject> held = Maps.uniqueIndex(objects(), StoredObject::getId);
         // Tables that have a name in common have put the same fence.
@@ -166,11 +181,6 @@ final class BackedUpTable {
                 }
             }
         }
-        var end = Forget.newBuilder().setGoneSeconds(1_000_000).setRestored(origin);
-        take(
-                List.of(),
-                List.of(Write.newBuilder().setOp(Write.Op.FORGET).setForget(end).build()));
-        named.addAll(lacking(backup, steps.outcomes.get(0) == Outcome.CONFLICT));
         return named;
     }
 

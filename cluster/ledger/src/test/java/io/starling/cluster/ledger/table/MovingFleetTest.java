@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A fleet moves between two clusters by backups, and either may get any backup at any time. The model is the fleet's own history: a cluster must
@@ -30,20 +30,24 @@ class MovingFleetTest {
             IntStream.range(0, 8).mapToObj(id -> "car-" + id).toList();
 
     /** Without stray writes, a cluster can prove that the fleet has left it. */
-    @ParameterizedTest(name = "the idle cluster gets stray writes: {0}")
-    @ValueSource(booleans = {false, true})
-    void eachDifferenceIsAbsentOrNamed(boolean strays) {
+    @ParameterizedTest(name = "stray writes at the idle cluster: {0}, during restores too: {1}, reports expire: {2}")
+    @CsvSource({"false, false, false", "true, false, false", "false, false, true", "true, true, true"})
+    void eachDifferenceIsAbsentOrNamed(boolean strays, boolean meddles, boolean expires) {
         int spoilt = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            spoilt += new History(seed, strays).run();
+            spoilt += new History(seed, strays, meddles, expires).run();
         }
-        assertThat(spoilt).as("ids that were left to the operator").isLessThan(strays ? SEEDS * IDS.size() / 2 : 1);
+        assertThat(spoilt)
+                .as("ids that were left to the operator")
+                .isLessThan(meddles ? SEEDS * IDS.size() * 3 / 4 : strays ? SEEDS * IDS.size() / 2 : 1);
     }
 
     private static final class History {
         private final Random random;
         private final int seed;
         private final boolean strays;
+        private final boolean meddles;
+        private final boolean expires;
         private final List<Backup> backups = new ArrayList<>();
         private final Map<String, Long> seqs = new HashMap<>();
         private final List<String> log = new ArrayList<>();
@@ -59,10 +63,12 @@ class MovingFleetTest {
 
         private int fenceVersion;
 
-        History(int seed, boolean strays) {
+        History(int seed, boolean strays, boolean meddles, boolean expires) {
             random = new Random(seed);
             this.seed = seed;
             this.strays = strays;
+            this.meddles = meddles;
+            this.expires = expires;
         }
 
         int run() {
@@ -95,6 +101,11 @@ class MovingFleetTest {
             target.steps.events.clear();
 
             assertThat(target.restoreFences(backups.get(index))).isEmpty();
+            if (meddles) {
+                String id = either(IDS);
+                write(target, id, keyed("add:'washed'}"));
+                write(target, id, keyed("drop:'washed'}"));
+            }
             if (random.nextInt(3) == 0) {
                 log.add("whose replies are lost");
                 target.restore(backups.get(index));
@@ -154,7 +165,7 @@ class MovingFleetTest {
                     .filter(name -> object.getMarkExpiresOrDefault(name, Long.MAX_VALUE) > active.now())
                     .forEach(name -> marks.put(name, object.getMarkHoldersOrDefault(name, "")));
             object.getMarkFieldsList().forEach(field -> marks.put(field.getName(), field.getValue()));
-            return !object.getPlaced()
+            return !object.getPlaced() || (object.getExpires() != 0 && object.getVisitsCount() == 0)
                     ? marks.toString()
                     : "%s seq %d at %d %s %s in %s"
                             .formatted(
@@ -233,6 +244,7 @@ class MovingFleetTest {
                     + (random.nextInt(3) == 0
                             ? " op:REMOVE"
                             : " lat:2 lon:" + (1 + random.nextInt(4))
+                                    + (expires ? either("", "", " ttl_seconds:0.001") : "")
                                     + either("", " tags{values:'%d'}".formatted(random.nextInt(3)))
                                     + either("", " fields{values{key:'seats' value:%d}}".formatted(random.nextInt(3))));
         }

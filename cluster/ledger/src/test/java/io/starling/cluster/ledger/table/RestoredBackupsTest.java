@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -263,9 +262,6 @@ class RestoredBackupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K160: a known id begins a backup's visit only while it is present",
-            withExceptions = AssertionError.class)
     void aLaterBackupBringsAMemberWhoseReportHasExpiredWithinItsWait() {
         FenceOp.Builder queue = fences(1).get(0).toBuilder();
         queue.getPutBuilder().setLeaveAfterSeconds(600);
@@ -282,6 +278,41 @@ class RestoredBackupsTest {
         second.restore(later);
 
         assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    @Test
+    void itGetsTheRestOfThatWaitOnce() {
+        first.take(patientFence(), List.of(TestTable.parse("id:'car' lon:9 lat:9 seq:1")));
+        second.take(patientFence(), List.of());
+        second.restore(first.backup());
+        first.write(REPORT + "2 ttl_seconds:0.001");
+        BackedUpTable.Backup later = first.backup();
+        BackedUpTable.Backup latest = first.backup();
+        List<StoredVisit> visits = first.object("car").getVisitsList();
+        second.forget();
+
+        second.restore(later);
+        assertThat(second.object("car").getVisitsList()).hasSize(1).isEqualTo(visits);
+        first.forget();
+        second.write();
+        List.of(later, latest).forEach(second::restore);
+
+        assertThat(second.steps.events)
+                .extracting(event -> event.getKind().name())
+                .containsExactly("ENTER", "LEAVE");
+    }
+
+    @Test
+    void suchAMemberIsNamedIfAReturningBackupLacksIt() {
+        FenceOp.Builder queue = fences(1).get(0).toBuilder();
+        queue.getPutBuilder().setLeaveAfterSeconds(600);
+        first.take(List.of(queue.build()), List.of(TestTable.parse(REPORT + "1 ttl_seconds:0.001")));
+        second.restore(first.backup());
+        second.write(REMOVAL + 2);
+        second.forget();
+        first.write(release("ride").replace("'car'", "'van'"));
+
+        assertThat(first.restore(second.backup())).containsExactly("car");
     }
 
     @Test
@@ -318,9 +349,6 @@ class RestoredBackupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K139: a mark has its object judged at the place that the restore will replace",
-            withExceptions = AssertionError.class)
     void aMarkDuringARestoreInventsNoVisit() {
         first.write(REPORT + 1);
         second.restore(first.backup());
@@ -334,6 +362,42 @@ class RestoredBackupsTest {
         second.write();
 
         assertThat(second.steps.events).isEmpty();
+    }
+
+    @ParameterizedTest(name = "the mark is a claim: {0}")
+    @ValueSource(booleans = {false, true})
+    void itEndsAVisitOnlyIfItFailsTheFilter(boolean claims) {
+        first.take(queueOfFreeCars(1, 1), List.of(TestTable.parse(REPORT + 1)));
+        BackedUpTable.Backup earlier = first.backup();
+        second.restoreFences(earlier);
+        second.restore(earlier);
+        first.take(queueOfFreeCars(2, 9), List.of(TestTable.parse("id:'car' lon:9 lat:2 seq:2")));
+
+        second.restoreFences(first.backup());
+        second.write(claims ? claim("a") : "id:'car' op:MARK mark{add:'washed' key:'1'}");
+
+        assertThat(second.object("car").getVisitsList()).hasSize(claims ? 0 : 1);
+    }
+
+    @ParameterizedTest(name = "the file has the car: {0}")
+    @ValueSource(booleans = {false, true})
+    void marksCountAgainOnceTheRestoreHasComeToTheirObjectOrEnded(boolean inFile) {
+        (inFile ? List.of(first, second) : List.of(second)).forEach(table -> table.write(REPORT + 1));
+        second.write(claim("a"));
+        first.take(queueOfFreeCars(1, 1), List.of());
+        BackedUpTable.Backup backup = first.backup();
+        second.restoreFences(backup);
+        if (inFile) {
+            second.restoreObjects(backup);
+        } else {
+            second.restore(backup);
+        }
+        second.write();
+        second.steps.reload();
+
+        second.write(release("a"));
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
     }
 
     @Test
@@ -675,6 +739,13 @@ class RestoredBackupsTest {
 
     private static String release(String ride) {
         return "id:'car' op:MARK mark{drop:'claimed' holder:'%s' key:'end-%s'}".formatted(ride, ride);
+    }
+
+    private static List<FenceOp> queueOfFreeCars(int version, int lon) {
+        FenceOp.Builder queue = fences(1).get(0).toBuilder();
+        queue.getPutBuilder().setVersion(version).getCircleBuilder().setLon(lon);
+        queue.getPutBuilder().getFilterBuilder().addNone("claimed");
+        return List.of(queue.build());
     }
 
     private static List<FenceOp> patientFence() {
