@@ -23,33 +23,39 @@ final class MountSource {
     private static final String DELETED = "//deleted";
     private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-7]{3})");
 
+    final String point;
+    final String source;
+
     private final Path table;
-    private final String mountPoint;
-    private final String source;
 
     /** @param table in the format of {@link #OWN_MOUNTS}. Other systems have none. */
     MountSource(Path file, Path table) throws IOException {
         this.table = table;
         Map<String, String> sources = Files.exists(table) ? sourcesByMountPoint(table) : Map.of();
         String below = (Files.isRegularFile(file) ? file.toRealPath() : file) + "/";
-        mountPoint = sources.keySet().stream()
-                .filter(point -> below.startsWith(point + "/"))
+        point = sources.keySet().stream()
+                .filter(each -> below.startsWith(each + "/"))
                 .max(Comparator.comparingInt(String::length))
                 .orElse("");
-        source = sources.getOrDefault(mountPoint, WHOLE_FILE_SYSTEM);
+        source = sources.getOrDefault(point, WHOLE_FILE_SYSTEM);
     }
 
     /** Whether it is the file that is mounted, and not a folder above it. */
     boolean isOfFile() {
-        return Files.isRegularFile(Path.of(mountPoint));
+        return Files.isRegularFile(Path.of(point));
+    }
+
+    /** A whole file system has none that could change. */
+    boolean hasName() {
+        return !source.equals(WHOLE_FILE_SYSTEM);
     }
 
     /** Whether the name from which it was mounted now means another file, or none. */
     boolean isGone() throws IOException {
-        if (source.equals(WHOLE_FILE_SYSTEM)) {
+        if (!hasName()) {
             return false;
         }
-        String now = sourcesByMountPoint(table).getOrDefault(mountPoint, source);
+        String now = sourcesByMountPoint(table).getOrDefault(point, source);
         return !now.equals(source) || now.endsWith(DELETED);
     }
 

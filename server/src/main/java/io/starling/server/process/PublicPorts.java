@@ -7,8 +7,10 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.Access;
 import io.starling.server.api.ApiServer;
+import io.starling.server.api.MountNotes;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Scope;
+import io.starling.server.disk.NoteFiles;
 import io.starling.server.metrics.MetricsPort;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Sockets;
@@ -46,6 +48,14 @@ final class PublicPorts {
         Optional<Path> tokens = config.security().tokensFile();
         access = (tokens.isPresent() ? Access.fromFile(tokens.get()) : Access.open())
                 .withOrigins(config.security().origins());
+        if (tokens.isPresent()) {
+            var notes = NoteFiles.of(
+                    System.getenv().getOrDefault(NoteFiles.STATE_HOME, ""),
+                    config.cluster(),
+                    config.settings().name(),
+                    tokens.get().toAbsolutePath().toString());
+            new MountNotes(notes, notes.owner(), Path.of("/proc")).check(tokens.get());
+        }
         if (config.security().tlsFolder().isPresent()) {
             metrics.watchCertificates(config.security().tlsFolder().get());
         }

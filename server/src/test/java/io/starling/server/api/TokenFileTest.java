@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.server.api.guard.Grants;
+import io.starling.server.disk.NoteFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,14 +131,30 @@ class TokenFileTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K138: a new process cannot tell that its mounted folder was renamed",
-            withExceptions = AssertionError.class)
     void norWithAFolderThatWasSetAsideSinceItsLastStart() throws IOException {
-        tokens = new TokenFile(file, mount("", "/srv/tls"), () -> nanos);
-        Path mounts = mount("", "/srv/tls.old");
+        startInContainer(100, "/srv/tls");
 
-        assertThatThrownBy(() -> new TokenFile(file, mounts, () -> nanos)).hasMessageContaining("replaced or deleted");
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> startInContainer(100, "/srv/tls.old")).hasMessageContaining("replaced or deleted");
+        }
+        startInContainer(100, "/srv/tls");
+    }
+
+    @Test
+    void butANewContainerMayMountItUnderItsNewName() throws IOException {
+        startInContainer(100, "/srv/tls");
+
+        startInContainer(200, "/etc/tls");
+
+        assertThatThrownBy(() -> startInContainer(200, "/srv/tls")).hasMessageContaining("replaced or deleted");
+    }
+
+    private void startInContainer(int startTime, String source) throws IOException {
+        Path proc = mount("", source).getParent().getParent();
+        Files.writeString(
+                Files.createDirectories(proc.resolve("1")).resolve("stat"),
+                "1 (my (init) x) S" + " 0".repeat(18) + " " + startTime + " " + nanos++);
+        new MountNotes(new NoteFiles(file.resolveSibling("notes"), "a"), "a", proc).check(file);
     }
 
     @Test
@@ -151,7 +168,7 @@ class TokenFileTest {
     private Path mount(String within, String source) throws IOException {
         String point = (file.toRealPath().getParent() + within).replace(" ", "\\040");
         return Files.writeString(
-                file.resolveSibling("mountinfo"),
+                Files.createDirectories(file.resolveSibling("proc/self")).resolve("mountinfo"),
                 "20 1 0:30 / / rw - overlay overlay rw\n21 20 8:1 %s %s rw - ext4 /dev/sda1 rw\n"
                         .formatted(source, point));
     }
