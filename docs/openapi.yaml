@@ -1149,6 +1149,7 @@ components:
             Only on a WebSocket. The gateway is being drained, so open another stream, and close this one when that has its
             results.
         noRoom: {const: true, description: "With an error. The query is valid but this node is full or lacks its map, so try another, or later."}
+        soon: {const: true, description: "With `noRoom`. The map is on its way to this node, so keep asking."}
         map: {type: string, description: "For a query by road, the hash of the map that the result is exact for."}
         offRoad: {const: true, description: Its place is over 200 m from any road.}
         count: {$ref: "#/components/schemas/Count"}
