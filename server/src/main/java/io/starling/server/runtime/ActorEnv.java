@@ -181,6 +181,11 @@ final class ActorEnv implements Env {
         return platform.cores;
     }
 
+    @Override
+    public int ownCores() {
+        return platform.coreShares.of(this, nanos());
+    }
+
     /** The actor's thread takes jobs too, so it never waits for a helper that has yet to wake. */
     @Override
     public void inParallel(int jobs, int threads, Job job) {

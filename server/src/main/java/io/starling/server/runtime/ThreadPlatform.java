@@ -38,6 +38,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     final long incarnation = new SecureRandom().nextLong() | 1;
 
     final int cores;
+    final CoreShares coreShares;
 
     /** Each job of a lane holds the read lock. */
     final ReadWriteLock diskWork = new ReentrantReadWriteLock();
@@ -62,6 +63,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
             BiConsumer<String, Throwable> onFailure) {
         this.transport = transport;
         this.cores = cores;
+        coreShares = new CoreShares(cores);
         this.diskOf = diskOf;
         this.metersOf = metersOf;
         this.onFailure = onFailure;

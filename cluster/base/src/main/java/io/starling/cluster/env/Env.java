@@ -85,14 +85,19 @@ public interface Env {
         return busy();
     }
 
-    /** How many threads {@link #inParallel} may use. */
+    /** The most threads that {@link #inParallel} may ever use. */
     default int cores() {
         return 1;
     }
 
+    /** How many of those it should use now, given the node's other actors. To ask counts as being at work. */
+    default int ownCores() {
+        return cores();
+    }
+
     /** How many threads should share work that would take one about so long. */
     default int threadsFor(long workNanos) {
-        return cores() == 1 ? 1 : Helpers.threadsFor(workNanos, busy(), cores());
+        return cores() == 1 ? 1 : Helpers.threadsFor(workNanos, busy(), ownCores());
     }
 
     /**

@@ -102,6 +102,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public int ownCores() {
+        return env.ownCores();
+    }
+
+    @Override
     public int threadsFor(long workNanos) {
         return env.threadsFor(workNanos);
     }

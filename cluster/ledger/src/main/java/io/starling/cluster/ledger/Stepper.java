@@ -172,7 +172,7 @@ final class Stepper {
                 break;
             }
         }
-        int threads = Math.min(jobs.size(), sliceTests.get() >= SLICE_TESTS ? env.cores() : threadsFor(bytes));
+        int threads = Math.min(jobs.size(), sliceTests.get() >= SLICE_TESTS ? env.ownCores() : threadsFor(bytes));
         while (workers.size() < threads) {
             workers.add(new Worker(workers.size()));
         }

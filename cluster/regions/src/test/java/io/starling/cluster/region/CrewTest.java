@@ -25,6 +25,7 @@ class CrewTest {
     private final Env env;
     private Crew.Shift<HostedRegion> shift;
     private int cores = 4;
+    private int ownCores = Integer.MAX_VALUE;
     private long nanos;
     private long nanosPerRegion;
     private int threadsUsed;
@@ -46,6 +47,11 @@ class CrewTest {
             @Override
             public int cores() {
                 return cores;
+            }
+
+            @Override
+            public int ownCores() {
+                return Math.min(cores, ownCores);
             }
 
             @Override
@@ -86,6 +92,14 @@ class CrewTest {
         cores = nodeCores;
         shift = newShift();
         assertThat(rounds(2, 20_000_000)).isEqualTo(threads);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "3, 3"})
+    void andWithinThoseThatOtherActorsLeaveIt(int left, int threads) {
+        assertThat(rounds(2, 20_000_000)).isEqualTo(4);
+        ownCores = left;
+        assertThat(rounds(1, 20_000_000)).isEqualTo(threads);
     }
 
     @Test
