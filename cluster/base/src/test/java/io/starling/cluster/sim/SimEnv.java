@@ -7,7 +7,6 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.Meters;
-import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Notes;
 import io.starling.cluster.env.Traffic;
@@ -249,6 +248,6 @@ final class SimEnv extends SimThread implements Env {
 
     @Override
     public Meters meters() {
-        return new NoMeters();
+        return world.meters;
     }
 }

@@ -35,6 +35,8 @@ public final class World {
     /** Runs each turn of an actor, in a world without costs. A test may measure it. */
     public BiConsumer<Address, Runnable> aroundTurn = (actor, turn) -> turn.run();
 
+    public final Counters meters = new Counters();
+
     /** An exception that stopped a node. */
     public record Stop(String node, long atNanos, Throwable cause) {}
 

@@ -11,6 +11,7 @@ import io.starling.cluster.manager.Manager;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.queries.QueryActors;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.relay.Forwarder;
 import io.starling.cluster.relay.Relayed;
@@ -39,6 +40,12 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
      * @param restart has the actors stopped, {@link Agent#finishRecovery} run, and the node started again
      */
     public static Node start(NodeSettings settings, Platform platform, Level level, Runnable restart) {
+        return start(settings, platform, level, MirrorLimits.forHeap(platform.heapBytes()), restart);
+    }
+
+    /** The same, with other limits than suit its heap. */
+    public static Node start(
+            NodeSettings settings, Platform platform, Level level, MirrorLimits mirrorLimits, Runnable restart) {
         var border = new Border(platform, level);
         // A role only says what the node may be given. Its disk may hold a vote or copies, which it must hand over.
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
@@ -57,7 +64,11 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         var queries = new QueryActors(
-                border, QueryActors.countFor(platform.cores()), platform.heapBytes(), writes.spaces().accounts);
+                border,
+                QueryActors.countFor(platform.cores()),
+                platform.heapBytes(),
+                mirrorLimits,
+                writes.spaces().accounts);
         AdminPort admin = startAgent(settings, platform, border, sequencer, Optional.of(writes.voice()), restart);
 
         return new Node(admin, Optional.of(new SpaceGateway(writes, queries, admin).ofDefault()), sequencer::leave);

@@ -17,6 +17,7 @@ import io.starling.cluster.feed.FeedActor;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.relay.Forwarder;
 import io.starling.cluster.relay.Relayed;
@@ -86,7 +87,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             publisher.opened(shard, new Table(shard), snapshot);
         }
-        var gateway = new QueryActors(this, 1, 4L << 30, new Accounts());
+        var gateway = new QueryActors(this, 1, 4L << 30, MirrorLimits.forHeap(4L << 30), new Accounts());
         streams = Stream.generate(() -> gateway.open(this)).limit(STREAMS).toList();
         View common = View.newBuilder()
                 .addAllShards(Collections.nCopies(

@@ -12,12 +12,14 @@ import io.starling.cluster.env.Platform;
 import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.rescue.Survivors;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Sets one cluster up: repeats {@code init} until it has succeeded, and never runs it again. */
@@ -27,6 +29,9 @@ public final class Operator {
 
     /** Whether a sole seed starts as the one survivor of a recovery, since only such a cluster of one may grow. */
     public boolean soleSeedHasSurvived = true;
+
+    /** Gives the limits for each start of a node that cannot be recovered, from the size of its heap. */
+    public LongFunction<MirrorLimits> mirrorLimits = MirrorLimits::forHeap;
 
     /** @param replaced the ids of clusters in which the nodes ran before */
     public Operator(String... replaced) {
@@ -39,9 +44,10 @@ public final class Operator {
     }
 
     public Node start(NodeSettings settings, Platform platform, Level level) {
-        return onStarted(settings, Node.start(settings, platform, level, () -> {
-            throw new IllegalStateException("This node cannot be recovered.");
-        }));
+        return onStarted(
+                settings, Node.start(settings, platform, level, mirrorLimits.apply(platform.heapBytes()), () -> {
+                    throw new IllegalStateException("This node cannot be recovered.");
+                }));
     }
 
     /** The same for a node that can be recovered. The task starts it again, once it has crashed for that. */

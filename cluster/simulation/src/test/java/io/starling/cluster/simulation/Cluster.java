@@ -13,6 +13,7 @@ import io.starling.cluster.node.Node;
 import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.rescue.Survivors;
 import io.starling.cluster.sim.Machine;
 import io.starling.cluster.sim.SimNode;
@@ -33,6 +34,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +155,11 @@ final class Cluster {
     }
 
     Cluster(World world, int size, Releases releases) {
+        this(world, size, releases, MirrorLimits::forHeap);
+    }
+
+    Cluster(World world, int size, Releases releases, LongFunction<MirrorLimits> mirrorLimits) {
+        operator.mirrorLimits = mirrorLimits;
         this.releases = releases;
         this.world = world;
         this.random = world.random().split();

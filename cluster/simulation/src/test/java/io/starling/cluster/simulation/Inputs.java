@@ -48,6 +48,10 @@ final class Inputs {
 
     final List<String> ids = new ArrayList<>();
     FieldInputs fields = FieldInputs.NONE;
+
+    @Nullable
+    ScarceTags scarce;
+
     private final SplittableRandom random;
     private @Nullable FurtherInputs further;
     private @Nullable RoadInputs roads;
@@ -203,6 +207,7 @@ final class Inputs {
             query.setAheadSeconds(pick(List.of(0.5, 10.0, 120.0)));
         }
         Query drawn = fields.addTo(further == null ? query.build() : further.addTo(query.build()));
+        drawn = scarce == null ? drawn : scarce.addTo(drawn);
         return roads == null ? drawn : roads.addTo(drawn);
     }
 

@@ -25,7 +25,7 @@ final class Rider {
         this.random = cluster.world.random().split();
         // Hundreds of queries on one spot make the cluster mirror a region.
         boolean crowd = random.nextInt(200) == 0;
-        this.names = crowd ? 400 : random.nextInt(1, 10);
+        this.names = crowd ? 400 : random.nextInt(1, inputs.scarce == null ? 10 : 30);
         Query shared = inputs.query();
         for (int i = 0; i < names; i++) {
             Watch watch = revise("q" + i);

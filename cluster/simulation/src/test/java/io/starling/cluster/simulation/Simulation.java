@@ -10,6 +10,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.DeletionCheck;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.Watchdog;
 import io.starling.cluster.sim.World;
@@ -38,6 +39,9 @@ final class Simulation {
     /** The seeds from this one on have {@link RoadInputs} as well. */
     static final long FIRST_SEED_BY_ROAD = 200_000_000;
 
+    /** The seeds from this one on have {@link ScarceTags} in place of roads. */
+    static final long FIRST_SEED_WITH_MIRRORS = 300_000_000;
+
     /** What a run did. Equal summaries mean equal runs. */
     record Summary(
             long fingerprint,
@@ -46,7 +50,9 @@ final class Simulation {
             int answers,
             int resultsPastLateWrites,
             int regions,
-            int faults) {}
+            int faults,
+            long placingsInMirrors,
+            long changeovers) {}
 
     private static final List<Integer> SIZES = List.of(1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7);
     private static final int LARGE = 12;
@@ -130,12 +136,18 @@ final class Simulation {
             return passed;
         });
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
-        cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2), new Releases(level));
+        ScarceTags scarce = seed >= FIRST_SEED_WITH_MIRRORS ? new ScarceTags(seed) : null;
+        cluster = new Cluster(
+                world,
+                aim == null ? size : 5 + 2 * random.nextInt(2),
+                new Releases(level),
+                scarce == null ? MirrorLimits::forHeap : heapBytes -> scarce.limits());
         spreadChecks.addAll(cluster.spreadChecks);
         world.beforeRemoval = deletions::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
-        roads = seed >= FIRST_SEED_BY_ROAD ? new RoadInputs(seed) : null;
+        inputs.scarce = scarce;
+        roads = seed >= FIRST_SEED_BY_ROAD && scarce == null ? new RoadInputs(seed) : null;
         if (roads != null) {
             inputs.askByRoad(roads);
         }
@@ -162,7 +174,8 @@ final class Simulation {
         }
         if (seed % SEEDS_PER_SPACES == 1) {
             tenants.addAll(List.of(
-                    new Tenant(cluster, "rides", inputs.fields), new Tenant(cluster, "couriers", inputs.fields)));
+                    new Tenant(cluster, "rides", inputs.fields, scarce),
+                    new Tenant(cluster, "couriers", inputs.fields, scarce)));
         }
     }
 
@@ -191,7 +204,9 @@ final class Simulation {
                             + (fences == null ? 0 : fences.judge()),
                     history.resultsPastLateWrites(),
                     moments.count(Moment.Kind.REGIONS),
-                    log.size() - 1);
+                    log.size() - 1,
+                    world.meters.total("mirror_placings_total"),
+                    world.meters.total("replans_mirrored_total"));
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
         }

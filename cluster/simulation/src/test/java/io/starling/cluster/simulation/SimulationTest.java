@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,16 @@ class SimulationTest {
     void someResultsStayFreshBesideLateWrites(long seed) {
         assertThat(new Simulation(seed).withOnlyLateWrites().run().resultsPastLateWrites())
                 .isPositive();
+    }
+
+    /** Each case has several seeds, since a cluster with fewer than three boxes opens no mirror. */
+    @ParameterizedTest(name = "four seeds from {0}")
+    @ValueSource(longs = {0, 4, 8, Simulation.SEEDS_WITHOUT_FIELDS, Simulation.SEEDS_WITHOUT_FIELDS + 4})
+    void keepsEveryPromiseWhileMirrorsComeAndGo(long first) {
+        List<Simulation.Summary> summaries = LongStream.range(first, first + 4)
+                .mapToObj(seed -> new Simulation(Simulation.FIRST_SEED_WITH_MIRRORS + seed).run())
+                .toList();
+        assertThat(summaries).anyMatch(summary -> summary.placingsInMirrors() > 0 && summary.changeovers() > 0);
     }
 
     @Test

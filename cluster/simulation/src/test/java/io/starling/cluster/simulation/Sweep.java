@@ -14,6 +14,8 @@ public final class Sweep {
     private final LongAdder passed = new LongAdder();
     private final LongAdder regions = new LongAdder();
     private final LongAdder faults = new LongAdder();
+    private final LongAdder placings = new LongAdder();
+    private final LongAdder changeovers = new LongAdder();
     private final LongAdder failures = new LongAdder();
     private final LongAdder ended = new LongAdder();
     private final long startNanos = System.nanoTime();
@@ -46,7 +48,8 @@ public final class Sweep {
     private void printTotals() {
         System.out.printf(
                 "%d of %d seeds failed, in %d s. The others ran %d simulated s, with %d faults and repairs, %d regions,"
-                        + " %d writes and %d checked answers. %d results were rightly fresh beside late writes.%n",
+                        + " %d writes and %d checked answers. %d results were rightly fresh beside late writes."
+                        + " Mirrors took %d queries, and %d changed over.%n",
                 failures.sum(),
                 ended.sum(),
                 (System.nanoTime() - startNanos) / 1_000_000_000,
@@ -55,7 +58,9 @@ public final class Sweep {
                 regions.sum(),
                 writes.sum(),
                 answers.sum(),
-                passed.sum());
+                passed.sum(),
+                placings.sum(),
+                changeovers.sum());
     }
 
     private static Simulation special(long seed, String name) {
@@ -81,6 +86,8 @@ public final class Sweep {
             passed.add(summary.resultsPastLateWrites());
             regions.add(summary.regions());
             faults.add(summary.faults());
+            placings.add(summary.placingsInMirrors());
+            changeovers.add(summary.changeovers());
         } catch (AssertionError failure) {
             failures.increment();
             if (withStack) {

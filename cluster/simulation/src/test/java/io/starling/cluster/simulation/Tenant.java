@@ -5,6 +5,7 @@ import io.starling.cluster.port.Reply;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 
 /** The clients of one more space, with the same ids, fences and channels as those of {@code default}, and an oracle of their own. */
@@ -24,11 +25,12 @@ final class Tenant {
     private long quietNanos;
     private boolean exported;
 
-    Tenant(Cluster cluster, String space, FieldInputs fields) {
+    Tenant(Cluster cluster, String space, FieldInputs fields, @Nullable ScarceTags scarce) {
         this.cluster = cluster;
         random = cluster.world.random().split();
         inputs = new Inputs(random.split());
         inputs.fields = fields;
+        inputs.scarce = scarce;
         history = new History(
                 cluster.world,
                 Stream.concat(inputs.ids.stream(), FenceWriters.IDS.stream()).toList(),

@@ -35,9 +35,6 @@ final class Mirrors implements Audience {
     /** A key earns only while its queries reach more boxes than this on average, so a common tag is never tried. */
     private static final int FEW_BOXES = 2;
 
-    /** A source has a part in each. */
-    private static final int PRICE_PER_BOX = 16;
-
     /** A mirror that closes leaves a debt of about ten times what it cost to fill. */
     private static final int BYTES_PER_OWED_PART = 128;
 
@@ -57,6 +54,7 @@ final class Mirrors implements Audience {
     private final FirstResultPace pace;
     private final Touched touched = new Touched();
     private final MirrorCredit credit = new MirrorCredit();
+    private final MirrorMeters meters;
     private int opened;
     private long fadedNanos;
 
@@ -68,6 +66,7 @@ final class Mirrors implements Audience {
         limits = commons.mirrorLimits;
         room = commons.room(Commons.Room.MIRRORS, env.room(), HEAP_PARTS);
         pace = new FirstResultPace(env.nanos());
+        meters = new MirrorMeters(env.meters());
         fadedNanos = env.nanos();
     }
 
@@ -98,6 +97,12 @@ final class Mirrors implements Audience {
                 open(search.keys().get(i), balance);
             }
         }
+    }
+
+    /** A plan is being placed in a mirror. */
+    void admit(Mirror mirror, Plan plan) {
+        meters.placings.accept(1);
+        mirror.admit(plan);
     }
 
     /** Gives the guests their changes. Returns whether any mirror has settled a snapshot. */
@@ -143,6 +148,7 @@ final class Mirrors implements Audience {
                 close(mirror, "it saves too little");
             }
         }
+        meters.record(all);
     }
 
     @Override
@@ -180,7 +186,8 @@ final class Mirrors implements Audience {
     }
 
     private long price() {
-        return limits.leastPrice() + (long) PRICE_PER_BOX * hosts.map().all().size();
+        return limits.leastPrice()
+                + (long) limits.pricePerBox() * hosts.map().all().size();
     }
 
     /** One is filled at a time, since it may make the next needless. */
@@ -196,6 +203,7 @@ final class Mirrors implements Audience {
         mirror.balance = balance;
         mirror.usedNanos = env.nanos();
         all.add(mirror);
+        meters.openings.accept(1);
         placer.enqueue(source);
     }
 

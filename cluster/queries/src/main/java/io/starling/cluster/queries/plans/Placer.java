@@ -198,7 +198,7 @@ final class Placer {
         }
         plan.floor = Math.max(plan.floor, plan.exactAt);
         plan.exactAt = 0;
-        mirror.admit(plan);
+        mirrors.admit(mirror, plan);
         plan.enter(Plan.State.STARTING);
         plan.charge();
     }
