@@ -170,6 +170,44 @@ final class MirrorsTest {
         assertThat(subscriber.behindMicros()).isLessThan(50_000);
     }
 
+    @Test
+    void theSourceLeavesALostHostBeforeAllOtherParts() {
+        rig.withTwins();
+        CheckingSubscriber others = new CheckingSubscriber(rig, true);
+        others.checksOneIn = 1000;
+        for (int i = 0; i < 20_000; i++) {
+            others.watch("q" + i, Callers.nearest(i, 1, 50), false, 0);
+        }
+        await(() -> parts() == 20_000, 3000);
+        mirrored(true);
+        tapInstalls();
+
+        rig.world.network().hold("h0", Rig.GATEWAY);
+        await(() -> !installs.isEmpty(), 500);
+
+        assertThat(installs).hasSizeLessThan(10_000).anyMatch(seen -> !seen.install().nearest);
+    }
+
+    @Test
+    void aSourceThatABusyHostHasEndedComesBackBeforeItsGuestsLeave() {
+        CheckingSubscriber subscriber = mirrored(true);
+        subscriber.checksOneIn = 20;
+        rig.world.node("h0").busy(slot -> 0.95);
+        for (int round = 0; round < 100; round++) {
+            for (int key = 0; key < 5; key++) { // Too few keep the tag for any rider to do with one box.
+                rig.town.report(key, rig.town.place() / 3, rig.town.place() / 3, key < 3 ? "odd" : "free");
+            }
+            rig.world.runFor(millis(10));
+        }
+        tapInstalls();
+
+        rig.strain("h0", 4);
+        rig.world.runFor(millis(2000));
+
+        assertThat(installs).isNotEmpty().noneMatch(seen -> seen.install().nearest);
+        assertThat(subscriber.behindMicros()).isLessThan(50_000);
+    }
+
     @ParameterizedTest(name = "eager {0}")
     @ValueSource(booleans = {false, true})
     void whileABoxIsOutOfReachOnlyTheRidersThatNeedItAreStale(boolean eager) {
@@ -271,12 +309,29 @@ final class MirrorsTest {
         await(() -> parts() >= 10_000 && subscriber.behindMicros() < 50_000, 3000);
     }
 
+    @ParameterizedTest(name = "eager {0}")
+    @ValueSource(booleans = {false, true})
+    void guestsWhoseResultsHaveNoRoomAreLeftBehindAndComeBack(boolean eager) {
+        rig = Rig.withMirrors(1, OBJECTS, 16 << 20, new MirrorLimits(0, 1 << 20));
+        CheckingSubscriber subscriber = mirrored(eager);
+        tapInstalls();
+        int resets = subscriber.resets;
+
+        rig.town.lengthenTags(5);
+        rig.world.runFor(millis(1000));
+
+        assertThat(subscriber.resets).isGreaterThan(resets);
+        assertThat(subscriber.behindMicros()).isLessThan(50_000);
+        assertThat(installs).isEmpty();
+    }
+
     /** Five objects have the tag, nothing else changes, and all riders are guests. */
     private CheckingSubscriber mirrored(boolean eager) {
         rig.changesPerCut = 0;
         giveTag(5, "odd");
+        int others = parts();
         CheckingSubscriber subscriber = riders(eager);
-        await(() -> subscriber.allFresh() && parts() == ONLY_THE_SOURCE.size(), 1000);
+        await(() -> subscriber.allFresh() && parts() == others + ONLY_THE_SOURCE.size(), 1000);
         return subscriber;
     }
 

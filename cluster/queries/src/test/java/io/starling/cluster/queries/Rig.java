@@ -118,7 +118,11 @@ final class Rig {
     }
 
     static Rig withMirrors(long seed, int objects, MirrorLimits limits) {
-        return new Rig(seed, objects, 4L << 30, 4L << 30, 1, limits);
+        return withMirrors(seed, objects, 4L << 30, limits);
+    }
+
+    static Rig withMirrors(long seed, int objects, long heapBytes, MirrorLimits limits) {
+        return new Rig(seed, objects, heapBytes, 4L << 30, 1, limits);
     }
 
     private Rig(long seed, int objects, long heapBytes, long hostHeapBytes, int actors, MirrorLimits limits) {

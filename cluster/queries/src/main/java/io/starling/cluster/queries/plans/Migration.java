@@ -77,22 +77,31 @@ final class Migration {
         return may;
     }
 
+    /** A mirror's source goes first, since many queries wait for it. */
     private void rescue(Publisher publisher, long nowNanos) {
+        for (Mirror mirror : placer.mirrors.all) {
+            for (int part : table.partsOf(mirror.source)) {
+                rescue(part, publisher, nowNanos);
+            }
+        }
         for (int looks = table.slots(); looks > 0 && placer.queue.hasBudget(); looks--) {
             rescueSlot = rescueSlot + 1 < table.slots() ? rescueSlot + 1 : 0;
-            Route route = table.routeAt(rescueSlot);
-            if (route == null || !route.fleeing) {
-                continue;
-            }
-            Plan plan = table.plan(rescueSlot);
-            Route refuge = homeOf(plan, route, nowNanos);
-            route.fleeing = !route.isServing()
-                    || (refuge != null
-                            && refuge.link.hasRoom()
-                            && refuge.link.delay.outruns(route.link.delay, nowNanos));
-            if (route.fleeing && (plan.isPlaced() || !plan.queuedToPlace)) {
-                move(plan, refuge, Upset.RESCUED, publisher);
-            }
+            rescue(rescueSlot, publisher, nowNanos);
+        }
+    }
+
+    /** Takes any slot of the table. */
+    private void rescue(int part, Publisher publisher, long nowNanos) {
+        Route route = table.routeAt(part);
+        if (route == null || !route.fleeing) {
+            return;
+        }
+        Plan plan = table.plan(part);
+        Route refuge = homeOf(plan, route, nowNanos);
+        route.fleeing = !route.isServing()
+                || (refuge != null && refuge.link.hasRoom() && refuge.link.delay.outruns(route.link.delay, nowNanos));
+        if (route.fleeing && (plan.isPlaced() || !plan.queuedToPlace)) {
+            move(plan, refuge, Upset.RESCUED, publisher);
         }
     }
 

@@ -20,9 +20,6 @@ final class Mirror {
     /** A member takes about this many times more in the index than in a change. */
     private static final int GROWTH = 3;
 
-    /** To follow this much costs as much as to start a part, at both ends together. */
-    private static final double BYTES_PER_PART = 512;
-
     /** At each of these snapshots, every live guest has had all its changes. */
     final Reported vouched = new Reported();
 
@@ -94,11 +91,6 @@ final class Mirror {
     /** Counts the parts that a guest would start if it were placed without the mirror, but for one. */
     void earn(int boxes) {
         balance += Math.max(0, boxes - 1);
-    }
-
-    void onChange(long snapshot, byte[] change, int offset, int length) {
-        balance -= length / BYTES_PER_PART;
-        source.onChange(snapshot, change, offset, length);
     }
 
     /** Whether another {@link #turn} would do more, without any news. */

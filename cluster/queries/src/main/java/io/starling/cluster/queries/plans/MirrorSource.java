@@ -26,6 +26,7 @@ final class MirrorSource extends Plan {
     private final ArrayDeque<Step> steps = new ArrayDeque<>();
     private long queuedBytes;
     private long exactThrough;
+    private long spentBytes;
 
     MirrorSource(Audience audience, int number, MirrorKey key, PartSnapshots snapshots, long floor) {
         super(audience, number, new Request(new Search(key.sourceQuery(), true), 0, 0), false);
@@ -42,6 +43,13 @@ final class MirrorSource extends Plan {
 
     long queuedBytes() {
         return queuedBytes;
+    }
+
+    /** The length of its changes since the last call. Its first result is not counted, since a mirror's price pays for that. */
+    long takeSpentBytes() {
+        long bytes = spentBytes;
+        spentBytes = 0;
+        return bytes;
     }
 
     boolean hasSteps() {
@@ -68,6 +76,7 @@ final class MirrorSource extends Plan {
 
     void onChange(long snapshot, byte[] change, int offset, int length) {
         noteExactBefore(snapshot);
+        spentBytes += exactThrough == 0 ? 0 : length;
         if (length > 0) {
             add(new Step(snapshot, Arrays.copyOfRange(change, offset, offset + length)));
         }
@@ -82,6 +91,12 @@ final class MirrorSource extends Plan {
             }
             noteExact(next);
         }
+    }
+
+    /** All its guests wait for it. */
+    @Override
+    protected boolean isAwaited() {
+        return true;
     }
 
     @Override

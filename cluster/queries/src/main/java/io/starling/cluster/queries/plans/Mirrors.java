@@ -35,6 +35,9 @@ final class Mirrors implements Audience {
     /** A key earns only while its queries reach more boxes than this on average, so a common tag is never tried. */
     private static final int FEW_BOXES = 2;
 
+    /** To follow this much costs as much as to start a part, at both ends together. */
+    private static final double BYTES_PER_PART = 512;
+
     /** A mirror that closes leaves a debt of about ten times what it cost to fill. */
     private static final int BYTES_PER_OWED_PART = 128;
 
@@ -142,10 +145,12 @@ final class Mirrors implements Audience {
             credit.fade(factor);
         }
         for (Mirror mirror : all) {
-            mirror.balance *= factor;
+            mirror.balance = factor * mirror.balance - mirror.source.takeSpentBytes() / BYTES_PER_PART;
             mirror.usedNanos = mirror.guests.size() > 0 ? now : mirror.usedNanos;
             if (mirror.balance < 0 || now - mirror.usedNanos > (mirror.isReady() ? LINGER_NANOS : LAP_NANOS)) {
                 close(mirror, "it saves too little");
+            } else if (mirror.source.isResting()) {
+                placer.enqueue(mirror.source); // Its guests' own parts would cost the hosts more.
             }
         }
         meters.record(all);
@@ -160,7 +165,7 @@ final class Mirrors implements Audience {
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
         for (int i = 0; i < all.size(); i++) {
             if (all.get(i).source.number == number) {
-                all.get(i).onChange(snapshot, change, offset, length);
+                all.get(i).source.onChange(snapshot, change, offset, length);
             }
         }
     }

@@ -6,6 +6,7 @@ import io.starling.cluster.queries.hosts.Route;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -274,6 +275,12 @@ final class PartTable {
         rows[at(part, NUMBER)] = plan.number;
         rows[at(part, LEAST_COUNT)] = leastCount;
         rows[at(part, MOST_METERS)] = floatAtMost(mostMeters);
+    }
+
+    /** A copy of the plan's list, which stays as it is while that changes. */
+    int[] partsOf(Plan plan) {
+        return IntStream.iterate(plan.firstPart, part -> part != NONE, this::next)
+                .toArray();
     }
 
     void closeShortcut(int part) {

@@ -23,6 +23,9 @@ public final class Search {
     /** A longer area is prepared only here, and each region gets its piece. */
     private static final int MOST_WHOLE_AREA_BYTES = 4096;
 
+    /** A filter is read again for each guest, thousands of times in a turn. */
+    private static final int MOST_MIRRORED_FILTER_BYTES = 512;
+
     // What it takes in memory at the gateway, and for each part at both ends.
     private static final long SEARCH_BYTES = 500;
     private static final int PART_BYTES = 350;
@@ -109,7 +112,8 @@ public final class Search {
         k = query.getNearest().getK();
         filter = query.hasNearest() ? query.getFilter().toByteString() : ByteString.EMPTY;
         neededTags = query.hasNearest() ? neededTags(query.getFilter()) : NO_TAGS;
-        keyHashes = query.hasNearest() && !byRoad ? hashesOf(MirrorKey.candidatesOf(query.getFilter())) : NO_KEYS;
+        boolean mayBeGuest = query.hasNearest() && !byRoad && filter.size() <= MOST_MIRRORED_FILTER_BYTES;
+        keyHashes = mayBeGuest ? hashesOf(MirrorKey.candidatesOf(query.getFilter())) : NO_KEYS;
         double maxMeters =
                 query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
         limitMeters = canMatch(query.getFilter()) ? maxMeters : 0;
