@@ -3,6 +3,7 @@ package io.starling.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Query;
+import io.starling.cluster.queries.mirrors.District;
 import io.starling.cluster.queries.mirrors.MirrorKey;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Room;
@@ -110,7 +111,7 @@ class RandomMirrorTest {
 
     private void follow(Source source, RegionIndex region) {
         long tag = sources.indexOf(source) | PartialSink.LEAN_MOVES;
-        source.handle = region.watch(source.key.sourceQuery(), Double.POSITIVE_INFINITY, true, tag);
+        source.handle = region.watch(source.key.sourceQuery(District.GLOBE), Double.POSITIVE_INFINITY, true, tag);
         source.whole = false;
         source.paused = false;
     }
@@ -161,7 +162,7 @@ class RandomMirrorTest {
             if (source.whole && random.nextInt(6) > 0) {
                 source.mirror.settle(snapshot, budgetNanos(random), fleet);
                 assertThat(source.mirror.index.objects())
-                        .isEqualTo(FullScan.answer(source.key.sourceQuery(), 0, fleet.values(), snapshot)
+                        .isEqualTo(FullScan.answer(source.key.sourceQuery(District.GLOBE), 0, fleet.values(), snapshot)
                                 .size());
             }
         }

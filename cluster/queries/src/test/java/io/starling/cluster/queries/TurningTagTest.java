@@ -3,17 +3,12 @@ package io.starling.cluster.queries;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
-import io.starling.cluster.parts.PartialEntries;
-import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TurningTagTest {
-    private static final int KIND_OFFSET = 6;
-
     @Test
     void aQueryDoesNotWaitForFarPartsOnceItsOwnBoxHasEnoughMatches() {
         Rig rig = new Rig(3, 1600);
@@ -28,7 +23,9 @@ class TurningTagTest {
         rig.world.runFor(millis(500));
         assertThat(rig.parts()).containsExactly(1, 1, 1, 1);
 
-        rig.world.network().tap((from, to, message) -> from.node().equals("h0") ? message : putOff(message));
+        rig.world
+                .network()
+                .tap((from, to, message) -> from.node().equals("h0") ? message : PutOffs.in(message, count -> true));
         rig.town.oddShare = 1;
         rig.changesPerCut = 400;
         rig.world.runFor(millis(500));
@@ -58,24 +55,5 @@ class TurningTagTest {
 
         assertThat(rig.world.runUntil(() -> rig.parts().equals(List.of(1, 0, 0, 0)), millis(20_000)))
                 .isTrue();
-    }
-
-    /** As from a region that is too busy ever to have a whole result. */
-    private static Envelope putOff(Envelope message) {
-        if (!message.getRegion().hasFrame()) {
-            return message;
-        }
-        Envelope.Builder changed = message.toBuilder();
-        for (var batch : changed.getRegionBuilder().getFrameBuilder().getBatchesBuilderList()) {
-            byte[] bytes = batch.getEntries().toByteArray();
-            var entry = new PartialEntries.Reader();
-            for (int at = 0; at < bytes.length; at += entry.size()) {
-                if (entry.at(bytes, at).kind() == PartialEntries.Kind.WHOLE) {
-                    bytes[at + KIND_OFFSET]++;
-                }
-            }
-            batch.setEntries(ByteString.copyFrom(bytes));
-        }
-        return changed.build();
     }
 }

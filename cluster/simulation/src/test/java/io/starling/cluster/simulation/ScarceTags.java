@@ -10,6 +10,8 @@ final class ScarceTags {
     /** From a few objects to over half of them have each, and that changes. */
     private static final List<String> TAGS = List.of("rare", "claimed", "van", "free");
 
+    private static final int WIDENINGS = 2;
+
     private final SplittableRandom random;
     private final List<String> wanted;
 
@@ -20,8 +22,9 @@ final class ScarceTags {
 
     /** The smaller sizes hold a few dozen objects, or hardly any. */
     MirrorLimits limits() {
-        return new MirrorLimits(
-                0, random.nextInt(3), 2048L << List.of(0, 1, 2, 3, 9, 9).get(random.nextInt(6)));
+        int pricePerBox = random.nextInt(3);
+        long mostBytes = 2048L << List.of(0, 1, 2, 3, 9, 9).get(random.nextInt(6));
+        return new MirrorLimits(0, pricePerBox, mostBytes, WIDENINGS);
     }
 
     Query addTo(Query query) {

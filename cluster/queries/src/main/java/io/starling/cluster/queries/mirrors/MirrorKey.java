@@ -1,7 +1,6 @@
 package io.starling.cluster.queries.mirrors;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Query;
@@ -16,9 +15,6 @@ import java.util.TreeSet;
 /** Says which objects a mirror holds: those of one space that pass a filter. It never limits their age. */
 public final class MirrorKey {
     private static final int MOST_SINGLE_TAGS = 8;
-
-    /** Over half the way round the globe. */
-    private static final double EVERYWHERE_METERS = 21_000_000;
 
     private final ByteString filter;
     private final int space;
@@ -65,9 +61,9 @@ public final class MirrorKey {
     }
 
     /** The area whose result, with moves, is all that {@link MirrorIndex#apply} needs. */
-    public Query sourceQuery() {
+    public Query sourceQuery(District district) {
         return Query.newBuilder()
-                .setCircle(Circle.newBuilder().setLon(0).setLat(0).setMeters(EVERYWHERE_METERS))
+                .setCircle(district.circle())
                 .setFilter(Encodings.parse(Filter.parser(), filter))
                 .addAllInclude(List.of(Include.FIELDS, Include.SPEED, Include.HEADING))
                 .build();

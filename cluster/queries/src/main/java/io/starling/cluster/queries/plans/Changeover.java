@@ -49,7 +49,7 @@ final class Changeover {
     @Nullable
     Mirror choose(Plan plan, List<Twins> boxes) {
         Mirror mirror = mirrors.readyFor(plan);
-        if (mirror == null) {
+        if (mirror == null || !mirror.district.isGlobe()) {
             mirrors.onPlacedWithout(plan.search, boxes.size());
         }
         if (mirror == null || !suits(mirror, plan, boxes)) {
@@ -57,6 +57,15 @@ final class Changeover {
         }
         mirror.usedNanos = env.nanos();
         return mirror;
+    }
+
+    /**
+     * Whether a nearest plan that a region has put off should go to the mirror of a district. It must search again anyway, and
+     * all the gateways together have more time for that than the few hosts of a shortage.
+     */
+    boolean relievesHostOf(Plan plan) {
+        Mirror mirror = mirrors.readyFor(plan);
+        return mirror != null && !mirror.district.isGlobe() && !isLate(mirror);
     }
 
     /** Sends some guests away from closed mirrors, and some plans to new ones. Returns whether more wait for that. */
@@ -86,7 +95,7 @@ final class Changeover {
 
     /** Visits some guests. Each earns as if it were placed, and one that would not come here then leaves. */
     void review(Publisher publisher) {
-        double laps = Math.min(1, (double) (env.nanos() - reviewedNanos) / Mirrors.LAP_NANOS);
+        double spanNanos = (double) (env.nanos() - reviewedNanos);
         reviewedNanos = env.nanos();
         int left = WORK_PER_TURN;
         for (Mirror mirror : mirrors.all) {
@@ -96,6 +105,7 @@ final class Changeover {
             boolean behind = timeline.newest() - mirror.source.exactThrough() > LATE_MICROS;
             mirror.announced &= behind || !isLate(mirror);
             mirror.lateReviews = behind ? mirror.lateReviews + 1 : 0;
+            double laps = spanNanos / mirror.lapNanos();
             double share = Math.min(1, isLate(mirror) ? HURRY * laps : laps);
             int visits = (int) Math.min(left / 2 + 1, Math.ceil(share * mirror.guests.seats()));
             left -= visits;
@@ -127,7 +137,14 @@ final class Changeover {
                 return false;
             }
         }
-        return boxes.size() != 1 || (plan.exploring && plan.clearMeters < plan.search.limitMeters);
+        return boxes.size() != 1
+                || (mirror.district.isGlobe()
+                        ? plan.exploring && plan.clearMeters < plan.search.limitMeters
+                        : isPutOff(plan));
+    }
+
+    private boolean isPutOff(Plan plan) {
+        return plan.parts > 0 && plan.unbegunParts == 0 && !placer.snapshots.isWhole(plan);
     }
 
     private boolean wantsMirror(Plan plan) {

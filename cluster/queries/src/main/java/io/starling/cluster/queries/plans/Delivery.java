@@ -53,12 +53,27 @@ final class Delivery {
             concludeNearest(plan, snapshot, usual, bytes, offset, length);
         } else if (Reach.retreat(plan, table)) {
             placer.interrupt(plan, snapshot, Upset.NARROWED);
+        } else if (placer.changeover.relievesHostOf(plan)) {
+            placer.interrupt(plan, snapshot, Upset.MIRRORED);
         }
     }
 
-    /** A mirror holds every match, so its result needs no certificate. */
-    void concludeGuest(Plan plan, long snapshot, int members, double lastMeters, byte[] bytes, int offset, int length) {
+    /** @param clearMeters the plan's mirror holds every match that is this near */
+    void concludeGuest(
+            Plan plan,
+            long snapshot,
+            double clearMeters,
+            int members,
+            double lastMeters,
+            byte[] bytes,
+            int offset,
+            int length) {
         raiseFloor(plan, snapshot);
+        if ((members < plan.search.k ? plan.search.limitMeters : lastMeters) > clearMeters) {
+            Reach.outgrow(plan, Math.max(clearMeters, lastMeters));
+            placer.interrupt(plan, snapshot, Upset.WIDENED);
+            return;
+        }
         reach.learn(plan, members, lastMeters);
         plan.audience.onFarthest(plan.number, members, lastMeters);
         deliver(plan, snapshot, bytes, offset, length, false);
@@ -91,6 +106,7 @@ final class Delivery {
         NearestMerge merge = plan.merge;
         if (verdict == Reach.Verdict.UNCERTAIN) {
             placer.interrupt(plan, snapshot, Upset.WIDENED);
+            placer.mirrors.onWidened(plan);
         } else if (merge == null) {
             plan.audience.onFarthest(plan.number, table.count(plan.firstPart), table.lastMeters(plan.firstPart));
             deliver(plan, snapshot, bytes, offset, length, false);

@@ -1,14 +1,17 @@
 package io.starling.cluster.queries.plans;
 
+import com.google.protobuf.ByteString;
+import io.starling.cluster.queries.mirrors.District;
 import io.starling.cluster.queries.mirrors.MirrorIndex;
 import io.starling.cluster.queries.mirrors.MirrorKey;
 import io.starling.cluster.timeline.Reported;
 import io.starling.index.results.PartialSink;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A copy of all objects that pass one key, which answers nearest queries as one region over the globe would. Those are its
- * <em>guests</em>. They have no parts, and wait for it as for a host.
+ * A copy of all objects in a district that pass one key, which answers nearest queries as one region would. Those are its
+ * <em>guests</em>. They have no parts, and wait for it as for a host. The district is mostly the globe.
  */
 final class Mirror {
     /** As at a host. */
@@ -20,16 +23,23 @@ final class Mirror {
     /** A member takes about this many times more in the index than in a change. */
     private static final int GROWTH = 3;
 
+    /** A shortage in a district comes and goes within seconds. Its guests' parts would cost about a start in each. */
+    private static final int LAPS_OF_A_DISTRICT = 10;
+
     /** At each of these snapshots, every live guest has had all its changes. */
     final Reported vouched = new Reported();
 
     final MirrorKey key;
+    final District district;
     final MirrorSource source;
     final MirrorIndex index;
     final Guests guests;
 
     /** The parts that it has lately spared its guests, less what its changes have cost. */
     double balance;
+
+    /** The same since it was opened. */
+    double gain;
 
     /** When it was opened, became ready, or last had a guest. */
     long usedNanos;
@@ -42,6 +52,7 @@ final class Mirror {
 
     private final Placer placer;
     private long chargedBytes;
+    private @Nullable ByteString lastFilter;
     private boolean closed;
     private boolean lacksRoom;
 
@@ -51,8 +62,9 @@ final class Mirror {
     /** Some guest may be able to start at that snapshot. */
     private boolean startsDue;
 
-    Mirror(MirrorKey key, MirrorSource source, Placer placer) {
+    Mirror(MirrorKey key, District district, MirrorSource source, Placer placer) {
         this.key = key;
+        this.district = district;
         this.source = source;
         this.placer = placer;
         index = new MirrorIndex(key, source.audience.room());
@@ -66,6 +78,29 @@ final class Mirror {
 
     boolean isClosed() {
         return closed;
+    }
+
+    /** Whether its key is one of the search's. To work those out is slow, and most guests have the filter of the last. */
+    boolean hasMatchesOf(Search search) {
+        if (!search.filter.equals(lastFilter) && search.hasKey(key)) {
+            lastFilter = search.filter;
+        }
+        return search.keyHashes.length > 0 && search.filter.equals(lastFilter);
+    }
+
+    /** The time in which its balance halves, and each guest is visited once. */
+    long lapNanos() {
+        return district.isGlobe() ? Mirrors.LAP_NANOS : Mirrors.LAP_NANOS / LAPS_OF_A_DISTRICT;
+    }
+
+    /** It has every object with its key that can count as being this near to the plan's place. */
+    double clearMeters(Plan plan) {
+        return district.metersInside(plan.lonE7, plan.latE7) - plan.search.travelMeters();
+    }
+
+    /** Whether it is likely to have all the members of a plan that has its key. */
+    boolean reaches(Plan plan) {
+        return Reach.likelyMeters(plan) <= clearMeters(plan);
     }
 
     /** Whether it has had to refuse a guest. */
@@ -90,7 +125,13 @@ final class Mirror {
 
     /** Counts the parts that a guest would start if it were placed without the mirror, but for one. */
     void earn(int boxes) {
-        balance += Math.max(0, boxes - 1);
+        book(Math.max(0, boxes - 1));
+    }
+
+    /** Counts parts that it has spared, or what it has cost if negative. */
+    void book(double parts) {
+        balance += parts;
+        gain += parts;
     }
 
     /** Whether another {@link #turn} would do more, without any news. */
@@ -167,7 +208,7 @@ final class Mirror {
             Plan plan = guests.readerOf(tag);
             if (plan != null && complete) {
                 boolean placed = plan.exactAt == 0;
-                delivery.concludeGuest(plan, snapshot, count, lastMeters, change, offset, length);
+                delivery.concludeGuest(plan, snapshot, clearMeters(plan), count, lastMeters, change, offset, length);
                 if (placed) {
                     earn(placer.boxesWithinReach(plan).size());
                 }

@@ -1,13 +1,13 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.api.v1.Query;
 import io.starling.cluster.cuts.Snapshots;
-import io.starling.cluster.queries.mirrors.MirrorKey;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The plan that feeds a mirror: an ordinary area over the globe. It keeps what its reader gets as steps, since a callback
+ * The plan that feeds a mirror: an ordinary area over its district. It keeps what its reader gets as steps, since a callback
  * may not call the plans.
  */
 final class MirrorSource extends Plan {
@@ -28,8 +28,8 @@ final class MirrorSource extends Plan {
     private long exactThrough;
     private long spentBytes;
 
-    MirrorSource(Audience audience, int number, MirrorKey key, PartSnapshots snapshots, long floor) {
-        super(audience, number, new Request(new Search(key.sourceQuery(), true), 0, 0), false);
+    MirrorSource(Audience audience, int number, Query area, PartSnapshots snapshots, long floor) {
+        super(audience, number, new Request(new Search(area, true), 0, 0), false);
         this.snapshots = snapshots;
         this.floor = floor;
         urgent = true;

@@ -4,6 +4,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.mirrors.District;
 import io.starling.cluster.queries.mirrors.MirrorKey;
 import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.timeline.Timeline;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Opens and closes the {@link Mirror}s, and is their sources' audience. Each key has a <em>balance</em>, in parts, which
- * fades with time. A mirror opens when that reaches a price, and closes when it is spent or the mirror is too large.
+ * fades with time. A mirror opens when that reaches a price, and closes when it is spent or the mirror is too large. That of a
+ * district opens earlier, as {@link Widenings} says, and has an advance on its balance.
  */
 final class Mirrors implements Audience {
     private static final Logger LOG = LoggerFactory.getLogger(Mirrors.class);
@@ -41,8 +43,15 @@ final class Mirrors implements Audience {
     /** A mirror that closes leaves a debt of about ten times what it cost to fill. */
     private static final int BYTES_PER_OWED_PART = 128;
 
+    /** Before it has earned anything, the mirror of a district may spend this share of the most bytes on changes. */
+    private static final double ADVANCE = 0.4;
+
     private static final int HEAP_PARTS = 16;
     private static final long FIRST_BYTES_PER_SECOND = 32 << 20;
+
+    /** A district is of use only if it is filled before its hosts are late, so all its pieces are asked for at once. */
+    private static final long HASTY_BYTES_PER_SECOND = 1 << 30;
+
     private static final long FADING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** In the order of their opening. One that is closed stays until its guests have left. */
@@ -58,7 +67,9 @@ final class Mirrors implements Audience {
     private final Touched touched = new Touched();
     private final MirrorCredit credit = new MirrorCredit();
     private final MirrorMeters meters;
+    private final Widenings widenings;
     private int opened;
+    private long reviewedNanos;
     private long fadedNanos;
 
     Mirrors(Env env, Hosts hosts, Timeline timeline, Placer placer, Commons commons) {
@@ -70,13 +81,15 @@ final class Mirrors implements Audience {
         room = commons.room(Commons.Room.MIRRORS, env.room(), HEAP_PARTS);
         pace = new FirstResultPace(env.nanos());
         meters = new MirrorMeters(env.meters());
+        widenings = new Widenings(limits);
         fadedNanos = env.nanos();
+        reviewedNanos = fadedNanos;
     }
 
-    /** The plan's own mirror if that is open, or else the smallest that is ready and holds all its matches. */
+    /** The plan's own mirror if that is open, or else the smallest that is ready and is likely to hold its members. */
     @Nullable
     Mirror readyFor(Plan plan) {
-        if (plan.mirror != null && plan.mirror.isReady()) {
+        if (plan.mirror != null && plan.mirror.isReady() && plan.mirror.reaches(plan)) {
             return plan.mirror;
         }
         Mirror best = null;
@@ -84,20 +97,21 @@ final class Mirrors implements Audience {
             Mirror mirror = all.get(i);
             if (mirror.isReady()
                     && (best == null || mirror.index.objects() < best.index.objects())
-                    && plan.search.hasKey(mirror.key)) {
+                    && mirror.reaches(plan)
+                    && mirror.hasMatchesOf(plan.search)) {
                 best = mirror;
             }
         }
         return best;
     }
 
-    /** A nearest query that no mirror can answer is being placed, and reaches so many boxes. */
+    /** A nearest query that no mirror of the globe can answer is being placed, and reaches so many boxes. */
     void onPlacedWithout(Search search, int boxes) {
         for (int i = 0; i < search.keyHashes.length && boxes != FEW_BOXES && boxes > 0; i++) {
             double balance = credit.add(search.keyHashes[i], boxes - FEW_BOXES);
             if (boxes > FEW_BOXES && balance >= price() && mayOpen(search)) {
                 credit.add(search.keyHashes[i], -balance);
-                open(search.keys().get(i), balance);
+                open(search.keys().get(i), District.GLOBE, balance);
             }
         }
     }
@@ -106,6 +120,18 @@ final class Mirrors implements Audience {
     void admit(Mirror mirror, Plan plan) {
         meters.placings.accept(1);
         mirror.admit(plan);
+    }
+
+    /** A nearest query with parts has been given a wider reach. */
+    void onWidened(Plan plan) {
+        if (!plan.urgent || plan.once || plan.search.keyHashes.length == 0 || hasOneAround(plan)) {
+            return;
+        }
+        Widenings.Shortage shortage = widenings.add(plan, env.nanos());
+        if (shortage != null && mayOpen(plan.search)) {
+            widenings.clear();
+            open(shortage.key(), shortage.district(), ADVANCE * limits.mostBytes() / BYTES_PER_PART);
+        }
     }
 
     /** Gives the guests their changes. Returns whether any mirror has settled a snapshot. */
@@ -138,22 +164,26 @@ final class Mirrors implements Audience {
     /** Called several times a second. */
     void review() {
         long now = env.nanos();
-        double factor = 1;
         if (now - fadedNanos >= FADING_NANOS) {
-            factor = Math.pow(0.5, (double) (now - fadedNanos) / LAP_NANOS);
+            double factor = Math.pow(0.5, (double) (now - fadedNanos) / LAP_NANOS);
             fadedNanos = now;
             credit.fade(factor);
+            widenings.fade(factor, now);
         }
         for (Mirror mirror : all) {
-            mirror.balance = factor * mirror.balance - mirror.source.takeSpentBytes() / BYTES_PER_PART;
+            mirror.balance *= Math.pow(0.5, (double) (now - reviewedNanos) / mirror.lapNanos());
+            mirror.book(-mirror.source.takeSpentBytes() / BYTES_PER_PART);
             mirror.usedNanos = mirror.guests.size() > 0 ? now : mirror.usedNanos;
             if (mirror.balance < 0 || now - mirror.usedNanos > (mirror.isReady() ? LINGER_NANOS : LAP_NANOS)) {
                 close(mirror, "it saves too little");
+            } else if (!mirror.district.isGlobe() && hasGlobeOf(mirror.key)) {
+                close(mirror, "one of the globe has its objects");
             } else if (mirror.source.isResting()) {
                 placer.enqueue(mirror.source); // Its guests' own parts would cost the hosts more.
             }
         }
         meters.record(all);
+        reviewedNanos = now;
     }
 
     @Override
@@ -187,7 +217,9 @@ final class Mirrors implements Audience {
 
     @Override
     public long firstBytesPerSecond() {
-        return FIRST_BYTES_PER_SECOND;
+        return all.isEmpty() || all.get(all.size() - 1).district.isGlobe()
+                ? FIRST_BYTES_PER_SECOND
+                : HASTY_BYTES_PER_SECOND;
     }
 
     private long price() {
@@ -202,9 +234,25 @@ final class Mirrors implements Audience {
                 && room.fits((long) search.partBytes * hosts.map().all().size(), true);
     }
 
-    private void open(MirrorKey key, double balance) {
-        var source = new MirrorSource(this, ++opened, key, placer.snapshots, timeline.newest());
-        var mirror = new Mirror(key, source, placer);
+    private boolean hasOneAround(Plan plan) {
+        for (int i = 0; i < all.size(); i++) {
+            Mirror mirror = all.get(i);
+            if (!mirror.isClosed()
+                    && mirror.district.metersInside(plan.lonE7, plan.latE7) > 0
+                    && mirror.hasMatchesOf(plan.search)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasGlobeOf(MirrorKey key) {
+        return all.stream().anyMatch(each -> each.isReady() && each.district.isGlobe() && each.key.equals(key));
+    }
+
+    private void open(MirrorKey key, District district, double balance) {
+        var source = new MirrorSource(this, ++opened, key.sourceQuery(district), placer.snapshots, timeline.newest());
+        var mirror = new Mirror(key, district, source, placer);
         mirror.balance = balance;
         mirror.usedNanos = env.nanos();
         all.add(mirror);
@@ -220,7 +268,11 @@ final class Mirrors implements Audience {
                     mirror.guests.size(),
                     why);
             long bytes = Math.min(mirror.bytes(), limits.mostBytes());
-            credit.add(mirror.key.hashCode(), -(double) bytes / BYTES_PER_OWED_PART);
+            if (mirror.district.isGlobe()) {
+                credit.add(mirror.key.hashCode(), -(double) bytes / BYTES_PER_OWED_PART);
+            } else {
+                widenings.owe(bytes / BYTES_PER_PART - mirror.gain);
+            }
             mirror.close();
         }
     }

@@ -200,11 +200,27 @@ final class Reach {
 
     /** Sets the ideal reach of a plan that has its result from a mirror. */
     void learn(Plan plan, int members, double lastMeters) {
-        Search search = plan.search;
-        double meters = lastMeters * (1 + 1 / Math.sqrt(search.k)) + SLACK_METERS;
-        plan.idealMeters = members < search.k ? search.limitMeters : Math.min(search.limitMeters, meters);
+        plan.idealMeters = members < plan.search.k ? plan.search.limitMeters : withMargin(plan.search, lastMeters);
         plan.blindTries = 0;
         remember(plan);
+    }
+
+    /** Sets that of one whose mirror does not reach as far as its members, which may be at this distance. */
+    static void outgrow(Plan plan, double meters) {
+        plan.idealMeters = withMargin(plan.search, meters);
+        plan.exploring = true;
+    }
+
+    /** Its ideal reach without the margin. After {@link #outgrow}, that is beyond the distance or at its limit. */
+    static double likelyMeters(Plan plan) {
+        Search search = plan.search;
+        return plan.idealMeters >= search.limitMeters
+                ? search.limitMeters
+                : plan.idealMeters / (1 + 1 / Math.sqrt(search.k));
+    }
+
+    private static double withMargin(Search search, double lastMeters) {
+        return Math.min(search.limitMeters, lastMeters * (1 + 1 / Math.sqrt(search.k)) + SLACK_METERS);
     }
 
     /**

@@ -22,7 +22,7 @@ class MirrorKeyTest {
                 .build();
 
         assertThat(MirrorKey.candidatesOf(whole.toBuilder().setMaxAgeSeconds(5).build()))
-                .extracting(key -> key.sourceQuery().getFilter())
+                .extracting(key -> key.sourceQuery(District.GLOBE).getFilter())
                 .containsExactly(
                         all("fleet").build(),
                         all("free").build(),
