@@ -6,7 +6,7 @@
 
 **Fix.** Each message ends in a CRC-32C of its slots and body. A bad one closes the connection, which the sender takes as any other loss. The CRC has the form of a protobuf field, so 0.8.0 passes over it and no level is needed. A receiver demands it of every peer whose preface names this release or a later one, with TLS too, so that there is one path.
 
-**Left open (K162).** The independent try of the fix damaged a frame's length. The checksum lies at the frame's end, so the receiver waited for 8 MB, and the link was silent for over 100 s. Release 0.8.0 does the same. A checked header is a new form of frame, which both ends must agree on.
+**Left open at first, and [fixed since](bug-K162-a-damaged-length-silences-a-link.md).** The independent try of the fix damaged a frame's length. The checksum lies at the frame's end, so the receiver waited for 8 MB, and the link was silent for over 100 s. Release 0.8.0 does the same. A checked header is a new form of frame, which both ends must agree on.
 
 **Cost.** Six bytes a message, and one pass over it at each end.
 

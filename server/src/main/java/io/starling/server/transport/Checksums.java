@@ -17,10 +17,16 @@ final class Checksums {
 
     private Checksums() {}
 
-    /** The frame has its header and its body. */
+    /** Any one wrong bit of the header changes it, and zeros do not pass. */
+    static int ofHeader(long header) {
+        return (int) ((~header * 0x9E3779B97F4A7C15L) >>> Integer.SIZE);
+    }
+
+    /** The frame has its check, its header and its body. */
     static ByteBuf append(ByteBuf frame) {
+        int slotsAt = Frames.CHECK_BYTES + Integer.BYTES;
         var crc = new CRC32C();
-        crc.update(frame.internalNioBuffer(Integer.BYTES, frame.writerIndex() - Integer.BYTES));
+        crc.update(frame.internalNioBuffer(slotsAt, frame.writerIndex() - slotsAt));
         return frame.writeShort(TAG).writeInt((int) crc.getValue());
     }
 
@@ -29,9 +35,13 @@ final class Checksums {
         int length = frame.length() - BYTES;
         ByteBuffer bytes = ByteBuffer.wrap(frame.array());
         if (length < 0 || bytes.getShort(length) != TAG || bytes.getInt(length + Short.BYTES) != of(frame, length)) {
-            throw new CorruptedFrameException("a message was damaged on its way. Check the network between the two");
+            throw damaged();
         }
         return new Frame(frame.fromSlot(), frame.toSlot(), frame.array(), length);
+    }
+
+    static CorruptedFrameException damaged() {
+        return new CorruptedFrameException("a message was damaged on its way. Check the network between the two");
     }
 
     private static int of(Frame frame, int length) {

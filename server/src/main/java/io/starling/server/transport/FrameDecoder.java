@@ -16,17 +16,20 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int MOST_FLOWS = 256;
 
     private final FramePool pool;
-    private final boolean checksummed;
+    private final boolean saysChecks;
     private final Reader outer = new Reader();
     private final Int2ObjectOpenHashMap<Reader> byFlow = new Int2ObjectOpenHashMap<>(0);
     private int limitBytes = Frames.MAX_HANDSHAKE_BYTES;
     private Reader piece = outer;
     private int pieceBytesLeft;
 
-    /** @param checksummed whether the sender's messages have checksums */
-    FrameDecoder(FramePool pool, boolean checksummed) {
+    /** 0 unless the handshake is over, and the sender has checks and checksums. */
+    private int checkBytes;
+
+    /** @param saysChecks whether the sender's preface has said that it has checks. Otherwise its welcome may. */
+    FrameDecoder(FramePool pool, boolean saysChecks) {
         super(ByteBuf.class);
-        this.checksummed = checksummed;
+        this.saysChecks = saysChecks;
         this.pool = pool;
     }
 
@@ -51,6 +54,7 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Reads one frame after another, from the connection itself or from one flow's pieces. */
     private final class Reader {
+        private int check;
         private long header;
         private @Nullable Frame begun;
         /** The bytes read so far of the header, or of the body once there is one. */
@@ -69,21 +73,28 @@ final class FrameDecoder extends SimpleChannelInboundHandler<ByteBuf> {
             if (filled == frame.length()) {
                 begun = null;
                 filled = 0;
-                boolean isMessage = limitBytes > Frames.MAX_HANDSHAKE_BYTES && frame.toSlot() != Frames.OWN_SLOT;
-                limitBytes = Frames.MAX_MESSAGE_BYTES;
-                context.fireChannelRead(isMessage && checksummed ? Checksums.strip(frame) : frame);
+                Frame sound = checkBytes > 0 && frame.length() > 0 ? Checksums.strip(frame) : frame;
+                if (limitBytes == Frames.MAX_HANDSHAKE_BYTES) {
+                    limitBytes = Frames.MAX_MESSAGE_BYTES;
+                    checkBytes = saysChecks || frame.fromSlot() == Frames.WITH_CHECKS ? Frames.CHECK_BYTES : 0;
+                }
+                context.fireChannelRead(sound);
             }
             return headerBytes + count;
         }
 
         private int readHeader(ByteBuf in, int mostBytes) {
-            int count = Math.min(mostBytes, Frames.HEADER_BYTES - filled);
+            int count = Math.min(mostBytes, checkBytes + Frames.HEADER_BYTES - filled);
             for (int i = 0; i < count; i++) {
+                check = (check << Byte.SIZE) | (int) (header >>> (Long.SIZE - Byte.SIZE));
                 header = (header << Byte.SIZE) | in.readUnsignedByte();
             }
             filled += count;
-            if (filled == Frames.HEADER_BYTES) {
+            if (filled == checkBytes + Frames.HEADER_BYTES) {
                 filled = 0;
+                if (checkBytes > 0 && check != Checksums.ofHeader(header)) {
+                    throw Checksums.damaged();
+                }
                 onHeader((int) (header >>> Integer.SIZE), (int) header);
             }
             return count;

@@ -20,9 +20,13 @@ import java.nio.ByteBuffer;
  *
  * <p>A frame may travel in pieces, between which others pass. A piece has the top bit of its length set, and in place of
  * the slots a number that is the same for all pieces of one flow.
+ *
+ * <p>After the handshake, a check of four bytes comes before each header, since a damaged length would leave the receiver waiting.
+ * Frames are made with it, and it is cut off for a node of release 0.8.0.
  */
 public final class Frames {
     static final int HEADER_BYTES = Long.BYTES;
+    static final int CHECK_BYTES = Integer.BYTES;
     static final int MAX_HANDSHAKE_BYTES = 2048;
     static final int MAX_MESSAGE_BYTES = 64 << 20;
 
@@ -30,7 +34,14 @@ public final class Frames {
     /** The slot of the frames that the two ends of a connection send each other: asks, and their receipts. */
     static final int OWN_SLOT = 0xFFFF;
 
+    /** In place of the sender's slot in a welcome: from here on, both ends send checks. */
+    static final int WITH_CHECKS = 1;
+
     private Frames() {}
+
+    static ByteBuf welcome(boolean withChecks) {
+        return Unpooled.copyInt(0, withChecks ? WITH_CHECKS << Short.SIZE : 0);
+    }
 
     static ByteBuf pieceHeader(Flow flow, int bytes) {
         int slots = flow.from().slot() << Short.SIZE | flow.to().slot();
@@ -47,18 +58,24 @@ public final class Frames {
         return new Receipt(body.getInt(), body.getInt(), body.get() != 0);
     }
 
-    static ByteBuf encode(Receipt receipt) {
-        return header(2 * Integer.BYTES + 1, OWN_SLOT)
+    static ByteBuf encode(Receipt receipt, boolean withChecks) {
+        ByteBuf frame = header(2 * Integer.BYTES + 1 + (withChecks ? Checksums.BYTES : 0), OWN_SLOT)
                 .writeInt(receipt.answered())
                 .writeInt(receipt.swampedSlots())
                 .writeBoolean(receipt.pressed());
+        return withChecks ? Checksums.append(frame) : frame.skipBytes(CHECK_BYTES);
     }
 
     private static ByteBuf header(int length, int slots) {
+        return header(length, slots, 2 * HEADER_BYTES);
+    }
+
+    private static ByteBuf header(int length, int slots, int roomBytes) {
+        long header = (long) length << Integer.SIZE | Integer.toUnsignedLong(slots);
         return ByteBufAllocator.DEFAULT
-                .directBuffer(3 * HEADER_BYTES)
-                .writeInt(length)
-                .writeInt(slots);
+                .directBuffer(CHECK_BYTES + HEADER_BYTES + roomBytes)
+                .writeInt(Checksums.ofHeader(header))
+                .writeLong(header);
     }
 
     static ByteBuf encode(String text) {
@@ -76,19 +93,16 @@ public final class Frames {
             throw new IllegalArgumentException("A " + message.getBodyCase() + " message has " + size
                     + " bytes, and the most that can be sent is " + (MAX_MESSAGE_BYTES - Checksums.BYTES) + ".");
         }
-        ByteBuf frame = ByteBufAllocator.DEFAULT
-                .directBuffer(HEADER_BYTES + size + Checksums.BYTES)
-                .writeInt(size + Checksums.BYTES)
-                .writeShort(fromSlot)
-                .writeShort(toSlot);
+        int length = size + Checksums.BYTES;
+        ByteBuf frame = header(length, fromSlot << Short.SIZE | toSlot, length);
         try {
-            CodedOutputStream out = CodedOutputStream.newInstance(frame.internalNioBuffer(HEADER_BYTES, size));
+            CodedOutputStream out = CodedOutputStream.newInstance(frame.internalNioBuffer(frame.writerIndex(), size));
             message.writeTo(out);
             out.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return Checksums.append(frame.writerIndex(HEADER_BYTES + size));
+        return Checksums.append(frame.writerIndex(frame.writerIndex() + size));
     }
 
     static String text(Frame frame) {

@@ -23,6 +23,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private final Endpoint endpoint;
     private final Channel channel;
     private final Lodger lodger;
+    private final boolean withChecks;
 
     /** What the present read has brought, away from home. Only the channel's loop uses it. */
     private List<Runnable> read = new ArrayList<>();
@@ -32,7 +33,8 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private int unansweredAsks;
     private int toldSwamped;
 
-    private Inbound(Transport transport, Endpoint endpoint, Channel channel) {
+    private Inbound(Transport transport, Endpoint endpoint, Channel channel, boolean withChecks) {
+        this.withChecks = withChecks;
         this.transport = transport;
         this.endpoint = endpoint;
         this.channel = channel;
@@ -44,7 +46,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         if (tls != null) {
             channel.pipeline().addLast(tls.fromNodes().newHandler(channel.alloc()));
         }
-        var inbound = new Inbound(transport, endpoint, channel);
+        var inbound = new Inbound(transport, endpoint, channel, preface.hasChecksums());
         channel.pipeline().addLast(new FrameDecoder(transport.pool, preface.hasChecksums()), inbound);
         endpoint.loop.schedule(inbound::closeUnlessGreeted, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
@@ -116,7 +118,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         toldSwamped = endpoint.swampedSlots();
         var receipt = new Receipt(unansweredAsks, toldSwamped, transport.fullLinks.isPressed(System.nanoTime()));
         unansweredAsks = 0;
-        lodger.write(Frames.encode(receipt));
+        lodger.write(Frames.encode(receipt, withChecks));
         lodger.flush();
     }
 
@@ -131,7 +133,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         } else {
             from = hello.from();
             endpoint.adopt(from, this);
-            channel.writeAndFlush(Frames.encode(""));
+            channel.writeAndFlush(Frames.welcome(withChecks));
         }
     }
 

@@ -42,6 +42,10 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     private SendQueue<ByteBuf> queue;
     private @Nullable Lodger channel;
     private boolean welcomed;
+
+    /** Those at the start of each frame that the receiver would not understand. */
+    private int cutBytes;
+
     private int pauses;
     private boolean unflushed;
     private boolean probing;
@@ -92,15 +96,17 @@ final class Link implements SendQueue.Wire<ByteBuf> {
 
     @Override
     public void carry(Flow flow, ByteBuf frame, int offset, int bytes) {
+        int end = offset + bytes;
+        int start = Math.max(offset, Math.min(cutBytes, end));
         if (bytes < frame.readableBytes()) {
-            put(Frames.pieceHeader(flow, bytes));
+            put(Frames.pieceHeader(flow, end - start).skipBytes(cutBytes));
         }
-        put(offset + bytes < frame.readableBytes() ? frame.retainedSlice(offset, bytes) : frame.skipBytes(offset));
+        put(end < frame.readableBytes() ? frame.retainedSlice(start, end - start) : frame.skipBytes(start));
     }
 
     @Override
     public void ask(boolean late) {
-        put(Frames.ask(late));
+        put(Frames.ask(late).skipBytes(cutBytes));
     }
 
     @Override
@@ -204,7 +210,8 @@ final class Link implements SendQueue.Wire<ByteBuf> {
                 }));
     }
 
-    private void onWelcome() {
+    private void onWelcome(boolean withChecks) {
+        cutBytes = withChecks ? 0 : Frames.CHECK_BYTES;
         welcomed = true;
         flush();
     }
@@ -236,7 +243,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
                     flush();
                 }
             } else if (frame.length() == 0) {
-                onWelcome();
+                onWelcome(frame.fromSlot() == Frames.WITH_CHECKS);
             } else {
                 onRefusal(Frames.text(frame));
                 lodger.close();

@@ -12,6 +12,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.links.Receipt;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.runtime.TestNode;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrameDecoderTest {
     private static final Hello HELLO = new Hello("test", new Address("a:1", 2), "b:1");
@@ -72,11 +72,23 @@ class FrameDecoderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K162: a length is checked only at its frame's end", withExceptions = AssertionError.class)
     void aDamagedLengthIsFoundWithoutWaitingForSoManyBytes() {
         byte[] bytes = stream(List.of(TestNode.message(1, ByteString.EMPTY), TestNode.message(2, ByteString.EMPTY)));
-        bytes[stream(List.of()).length + 1] ^= (byte) 0x80;
+        bytes[stream(List.of()).length + Frames.CHECK_BYTES + 1] ^= (byte) 0x80;
         assertThatThrownBy(() -> decode(bytes, new Random(0))).isInstanceOf(CorruptedFrameException.class);
+    }
+
+    @Test
+    void soIsAnyWrongBitOfAReceipt() {
+        byte[] sound = ByteBufUtil.getBytes(Frames.encode(new Receipt(1, 0, false), true));
+        for (int bit = 0; bit < sound.length * Byte.SIZE; bit++) {
+            var channel = new EmbeddedChannel(new FrameDecoder(new FramePool(0), false));
+            channel.writeInbound(Frames.welcome(true), Unpooled.wrappedBuffer(sound));
+            ByteBuf damaged = Unpooled.copiedBuffer(sound)
+                    .setByte(bit / Byte.SIZE, sound[bit / Byte.SIZE] ^ (1 << (bit % Byte.SIZE)));
+
+            assertThatThrownBy(() -> channel.writeInbound(damaged)).isInstanceOf(CorruptedFrameException.class);
+        }
     }
 
     private static List<Envelope> messages(Random random) {

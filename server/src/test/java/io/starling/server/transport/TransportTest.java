@@ -19,6 +19,8 @@ import io.starling.server.runtime.TestNode.Delivery;
 import io.starling.server.runtime.TestNode.Probe;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -26,6 +28,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -175,8 +178,7 @@ class TransportTest {
         TestNode node = start("test", null);
         Probe receiver = node.spawn(Address.AGENT);
         ByteBuf sound = Frames.encode(0, Address.AGENT, message(2));
-        // The sender's slot, and then each byte of the body.
-        for (int at = Frames.HEADER_BYTES - 3; at < sound.readableBytes(); at = Math.max(at + 1, Frames.HEADER_BYTES)) {
+        for (int at = 0; at < sound.readableBytes(); at++) {
             try (Socket socket = greeted(node)) {
                 write(socket, sound.copy().setByte(at, sound.getByte(at) ^ 1));
                 assertClosed(socket);
@@ -188,6 +190,26 @@ class TransportTest {
             assertThat(receiver.next().number()).isEqualTo(7);
         }
         sound.release();
+    }
+
+    @Test
+    void aReceiverOfTheLastReleaseGetsNoChecks() throws Exception {
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            start("test", null)
+                    .spawn(Address.AGENT)
+                    .send(new Address("127.0.0.1:" + listener.getLocalPort(), Address.AGENT), message(3));
+            try (Socket socket = listener.accept()) {
+                var in = new DataInputStream(socket.getInputStream());
+                in.skipNBytes(Preface.BYTES);
+                in.skipNBytes(in.readLong() >>> Integer.SIZE);
+                write(socket, Frames.encode(""));
+
+                byte[] body = in.readNBytes((int) (in.readLong() >>> Integer.SIZE));
+
+                assertThat(Arrays.copyOf(body, body.length - Checksums.BYTES))
+                        .isEqualTo(message(3).toByteArray());
+            }
+        }
     }
 
     @Test
@@ -352,7 +374,8 @@ class TransportTest {
         Socket socket = connect(node);
         write(socket, new Preface(Preface.VERSION, false, Address.AGENT).encode());
         write(socket, Frames.encode(new Hello("test", new Address("127.0.0.1:1", 0), node.name).text()));
-        assertThat(new DataInputStream(socket.getInputStream()).readLong()).isZero();
+        assertThat(new DataInputStream(socket.getInputStream()).readLong())
+                .isEqualTo(Frames.welcome(true).readLong());
         return socket;
     }
 
