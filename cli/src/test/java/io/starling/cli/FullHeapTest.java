@@ -5,57 +5,51 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** With the package's options, a process whose heap runs out ends with 3. */
+/** With the package's launcher, a node whose heap runs out ends with 3. */
 class FullHeapTest {
     private static final int PIPE_BYTES = 1 << 16;
 
     @TempDir
     Path folder;
 
-    @Test
-    void aFullHeapEndsTheProcess() throws Exception {
-        assertEnds(start(1), 60);
-    }
-
-    @Test
-    @ExpectedToFail(value = "K161: Java prints its reason before it exits", withExceptions = AssertionError.class)
-    void evenIfNobodyReadsItsOutput() throws Exception {
-        assertEnds(start(PIPE_BYTES), 2);
-    }
-
-    /** Returns once the process has printed so many bytes, which stay unread. */
-    private Process start(int bytes) throws IOException {
-        Path source = Files.writeString(folder.resolve("Fill.java"), """
-                class Fill {
-                    public static void main(String[] args) {
-                        System.out.write(new byte[%d], 0, %<d);
-                        System.out.flush();
-                        System.err.println();
-                        System.err.println(new long[1 << 28].length);
-                    }
-                }
-                """.formatted(bytes));
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "@src/main/dist/jvm/common.options",
-                        "-Xmx64m",
-                        source.toString())
-                .start();
-        process.getErrorStream().read();
-        return process;
-    }
-
-    private static void assertEnds(Process process, int seconds) throws InterruptedException {
+    @ParameterizedTest(name = "after a log of {0} bytes")
+    @ValueSource(ints = {1, PIPE_BYTES})
+    void aFullHeapEndsTheProcessEvenIfNobodyReadsItsOutput(int logBytes) throws Exception {
+        var launcher = new ProcessBuilder("sh", "src/main/dist/bin/starling", "node").redirectErrorStream(true);
+        launcher.environment().put("JAVA_HOME", javaThatFillsItsHeap(logBytes).toString());
+        Process process = launcher.start();
         try {
-            assertThat(process.waitFor(seconds, TimeUnit.SECONDS)).isTrue();
+            assertThat(process.waitFor(60, TimeUnit.SECONDS)).isTrue();
             assertThat(process.exitValue()).isEqualTo(3);
         } finally {
             process.destroyForcibly();
         }
+    }
+
+    /** It runs a program of its own in place of the package's. */
+    private Path javaThatFillsItsHeap(int logBytes) throws IOException {
+        Path source = Files.writeString(folder.resolve("Fill.java"), """
+                class Fill {
+                    public static void main(String[] args) {
+                        System.err.write(new byte[%d], 0, %<d);
+                        System.err.println(new long[1 << 28].length);
+                    }
+                }
+                """.formatted(logBytes));
+        Path java =
+                Files.writeString(Files.createDirectory(folder.resolve("bin")).resolve("java"), """
+                #!/bin/sh
+                case $* in *-jar*) set -- "$1" -Xmx64m '%s' ;; esac
+                exec '%s/bin/java' "$@"
+                """.formatted(
+                                source, System.getProperty("java.home")));
+        Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+        return folder;
     }
 }
