@@ -83,6 +83,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Runnable onGet = () -> {};
     volatile Runnable onExportPart = () -> {};
     volatile Runnable onWatch = () -> {};
+    volatile Runnable onDuty = () -> {};
     volatile Duty duty = Duty.SERVING;
     volatile String nodeName = "n:1";
     volatile NodeStatus self = NodeStatus.getDefaultInstance();
@@ -323,6 +324,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public Duty duty() {
+        onDuty.run();
         return duty;
     }
 

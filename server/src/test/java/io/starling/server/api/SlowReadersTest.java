@@ -90,6 +90,25 @@ class SlowReadersTest {
         }
     }
 
+    /** A round asks whether the node is leaving after its first look at the clock, and before it makes its lines. */
+    @ParameterizedTest
+    @CsvSource({"69,false", "70,true"})
+    void evenIfTheNodeStallsWhileItMakesTheLine(int stallMs, boolean stale) throws Exception {
+        try (Socket reader = openWebSocket()) {
+            long startNanos = cluster.nanos();
+            cluster.onDuty = () -> {
+                if (StackWalker.getInstance()
+                        .walk(calls ->
+                                calls.anyMatch(call -> call.getClassName().endsWith(".WatchStream")))) {
+                    cluster.nowNanos.set(startNanos + TimeUnit.MILLISECONDS.toNanos(stallMs));
+                }
+            };
+            gateway.frame(progress(3), startNanos + TimeUnit.MILLISECONDS.toNanos(70));
+
+            assertThat(next(reader)).startsWith("{\"progress\":3,\"stale\":" + stale);
+        }
+    }
+
     @Test
     void soHasAGrpcFrameEvenIfItDoesNotWait() throws Exception {
         var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();

@@ -166,14 +166,23 @@ public final class Response {
 
     /** Sends a copy of a piece. A worker first waits for a slow client, so the event loop should have little to send. */
     public void send(byte[] piece, int length) throws IOException {
+        send(piece, length, bytes -> {});
+    }
+
+    /** The last look comes on the event loop, just before the piece is written, and may change its bytes. */
+    public void send(byte[] piece, int length, Consumer<ByteBuf> lastLook) throws IOException {
         if (!channel.eventLoop().inEventLoop()) {
             awaitRoom();
         }
-        sendNow(piece, length);
+        sendNow(piece, length, lastLook);
     }
 
     /** For a caller that must never wait. */
     public void sendNow(byte[] piece, int length) {
+        sendNow(piece, length, bytes -> {});
+    }
+
+    private void sendNow(byte[] piece, int length, Consumer<ByteBuf> lastLook) {
         if (isBodiless()) {
             withheldBytes += length;
             return;
@@ -185,7 +194,10 @@ public final class Response {
             inOrder(() -> channel.write(head));
         }
         var content = new DefaultHttpContent(queue(piece, length));
-        inOrder(() -> channel.writeAndFlush(content).addListener(unused -> onLeft(length)));
+        inOrder(() -> {
+            lastLook.accept(content.content());
+            channel.writeAndFlush(content).addListener(unused -> onLeft(length));
+        });
     }
 
     public void end(byte[] whole) {

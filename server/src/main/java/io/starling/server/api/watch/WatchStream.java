@@ -210,8 +210,13 @@ public final class WatchStream implements QueryPort.Subscriber {
             streams.onStarted(this);
         }
         noteWait(frames);
+        long deadlineNanos = frames.deadlineNanos();
         LineOutput output = new LineOutput((piece, length) -> {
-            exchange.response.send(piece, length);
+            exchange.response.send(piece, length, bytes -> {
+                if (exchange.memory.nanos() >= deadlineNanos) {
+                    Overdue.mark(bytes);
+                }
+            });
             noteWait(frames);
         });
         if (!saidLeaving && leaving.getAsBoolean()) {
