@@ -90,6 +90,8 @@ paths:
     post:
       operationId: query
       summary: Answers a query once. Needs the role read.
+      parameters:
+        - $ref: "#/components/parameters/Missing"
       requestBody:
         required: true
         content:
@@ -107,6 +109,8 @@ paths:
       operationId: queryAll
       summary: Answers up to 10,000 queries at one snapshot. Needs the role read.
       description: A bad line fails alone. If any query cannot be answered, the whole request gets 503.
+      parameters:
+        - $ref: "#/components/parameters/Missing"
       requestBody:
         required: true
         content:
@@ -282,6 +286,7 @@ paths:
         It waits until a new fence has met all objects. After an outage, and during leaveAfterSeconds, it may list objects
         that a query does not.
       parameters:
+        - $ref: "#/components/parameters/Missing"
         - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Tag"}}
       responses:
         "200":
@@ -604,6 +609,11 @@ components:
         What the caller read before its first attempt: the version of /v1/spaces or /v1/status, or a snapshot from /v1/sources.
         The call changes nothing if its subject has changed since.
       schema: {type: integer, format: int64, minimum: 0}
+    Missing:
+      name: Starling-Missing
+      in: header
+      description: Asks for missingMs in each answer.
+      schema: {type: boolean}
     Sent:
       name: Starling-Sent
       in: header
@@ -1000,6 +1010,11 @@ components:
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
         staleBecause: {$ref: "#/components/schemas/StaleCause"}
+        missingMs:
+          type: integer
+          description: >-
+            A fresh answer may lack live writes from so long before its question arrived. It turns stale once that and the
+            time since the question left add up to 500 ms.
         center: {$ref: "#/components/schemas/Center"}
         map: {type: string, description: "For a query by road, the hash of the map that it is exact for."}
         offRoad: {const: true, description: Its place is over 200 m from any road.}

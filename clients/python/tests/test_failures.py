@@ -110,6 +110,16 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertGreater(time.monotonic() - start, 2.1)
         self.assertEqual(self.sent, [[MARK], [REMOVAL]])
 
+    async def test_an_answer_is_stale_once_the_writes_that_it_may_lack_are_late(self):
+        async def serve(request):
+            asked = {"missingMs": 500} if request.headers.get("Starling-Missing") == "true" else {}
+            return web.json_response({"snapshot": 1, "stale": False, "objects": [], **asked})
+
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        async with Starling(str(server.make_url("")), patience=30) as starling:
+            result = await starling.query({"ids": ["car"]})
+        self.assertEqual((result.stale, result.stale_because), (True, {"cause": "late"}))
+
     async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
         self.replies = [["applied"], ["applied", "conflict"]]
         marks = [{**MARK, "id": id} for id in "abc"]

@@ -201,7 +201,8 @@ export class Starling {
   #toResult(answer: SentResult, askedAt: number): Result {
     const { snapshot, staleBecause, objects = [], count, map, offRoad, center } = answer;
     const members = objects.map((sent) => toMember(sent, snapshot));
-    const stale = answer.stale || performance.now() >= this.#backlog.own.freshUntil(snapshot, askedAt);
+    const stale =
+      answer.stale || performance.now() >= this.#backlog.own.freshUntil(snapshot, askedAt, answer.missingMs);
     const result = {
       snapshot,
       stale,

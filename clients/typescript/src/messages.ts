@@ -155,6 +155,7 @@ export interface Result {
 export type SentMember = Omit<Member, 'fixTime'> & { ageMs: number };
 
 export interface SentResult {
+  missingMs?: number;
   snapshot: number;
   stale: boolean;
   staleBecause?: StaleCause;

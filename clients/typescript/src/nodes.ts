@@ -190,7 +190,13 @@ export class Nodes {
   ): Promise<Reply> {
     const changesData = body !== undefined && /^\/v1\/(write|fences)/.test(path);
     const stamp = changesData ? this.route.clock.stamp(attempt.validMs) : {};
-    const headers = { ...this.route.headers, 'starling-dialed': visit.address.dialed, ...stamp, ...ticket.headers };
+    const headers = {
+      ...this.route.headers,
+      'starling-dialed': visit.address.dialed,
+      'starling-missing': 'true',
+      ...stamp,
+      ...ticket.headers,
+    };
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), attempt.silenceMs);
     try {

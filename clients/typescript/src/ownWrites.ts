@@ -78,9 +78,12 @@ export class OwnWrites {
     }
   }
 
-  /** From then on, this snapshot may lack anybody's write that is late. Takes when its question or ping left. */
-  freshUntil(snapshot: number, askedAt: number): number {
-    return Math.min(askedAt + FRESH_MS, this.#lacksOwnFrom(snapshot, askedAt));
+  /**
+   * From then on, this snapshot may lack anybody's write that is late. Takes when its question or ping left, and how
+   * long before that the writes may have come that it lacks.
+   */
+  freshUntil(snapshot: number, askedAt: number, missingMs = 0): number {
+    return Math.min(askedAt - missingMs + FRESH_MS, this.#lacksOwnFrom(snapshot, askedAt));
   }
 
   #lacksOwnFrom(snapshot: number, askedAt: number): number {

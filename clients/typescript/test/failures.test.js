@@ -128,6 +128,21 @@ test('a mark with an until is waited out, and not repeated', async (context) => 
   assert.equal(requests.length, 2);
 });
 
+test('an answer is stale once the writes that it may lack are late', async (context) => {
+  const node = createServer((request, reply) => {
+    const asked = request.headers['starling-missing'] === 'true' && { missingMs: 500 };
+    reply.end(JSON.stringify({ snapshot: 1, stale: false, objects: [], ...asked }));
+  }).listen(0, '127.0.0.1');
+  await once(node, 'listening');
+  const client = new Starling([`127.0.0.1:${node.address().port}`], { patienceMs: 30_000 });
+  context.after(() => {
+    client.close();
+    node.close();
+  });
+  const { stale, staleBecause } = await client.query({ ids: ['car'] });
+  assert.deepEqual([stale, staleBecause], [true, { cause: 'late' }]);
+});
+
 test('the rest of a short reply goes to the next node', async () => {
   [replies, requests] = [[['applied'], ['applied', 'conflict']], []];
   const marks = ['a', 'b', 'c'].map((id) => ({ ...MARK, id }));

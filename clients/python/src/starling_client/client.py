@@ -180,7 +180,8 @@ class Starling:
     def _to_result(self, answer: Any, asked_at: float) -> Result:
         own = self._backlog.own
         objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
-        stale = answer["stale"] or time.monotonic() >= own.fresh_until(answer["snapshot"], asked_at)
+        fresh_until = own.fresh_until(answer["snapshot"], asked_at, answer.get("missingMs", 0) / 1000)
+        stale = answer["stale"] or time.monotonic() >= fresh_until
         cause = own.cause(answer["snapshot"], answer.get("staleBecause"), asked_at) if stale else None
         return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)),
                       map=answer.get("map"), off_road=answer.get("offRoad", False), stale_because=cause,

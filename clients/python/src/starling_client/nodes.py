@@ -138,7 +138,7 @@ class Nodes:
                         ticket: Ticket) -> bytes | None:
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         attempt.on_leaving()
-        headers = identity.headers | {"Starling-Dialed": address.dialed}
+        headers = identity.headers | {"Starling-Dialed": address.dialed, "Starling-Missing": "true"}
         if method == "POST" and path.startswith(("/v1/write", "/v1/fences")):
             attempt.deadline = asked_at + attempt.valid_seconds
             headers |= self.route.clock.stamp(attempt.valid_seconds) | ticket.headers

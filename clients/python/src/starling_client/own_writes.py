@@ -90,9 +90,12 @@ class OwnWrites:
             if given_up:
                 self.remove(wait)  # The node counts it from now on.
 
-    def fresh_until(self, snapshot: int, asked_at: float = math.inf) -> float:
-        """From then on, this snapshot may lack anybody's write that is late. Takes when its question or ping left."""
-        return min(asked_at + FRESH_SECONDS, self._lacks_own_from(snapshot, asked_at))
+    def fresh_until(self, snapshot: int, asked_at: float = math.inf, missing: float = 0) -> float:
+        """From then on, this snapshot may lack anybody's write that is late.
+
+        Takes when its question or ping left, and how many seconds before that the writes may have come that it lacks.
+        """
+        return min(asked_at - missing + FRESH_SECONDS, self._lacks_own_from(snapshot, asked_at))
 
     def _lacks_own_from(self, snapshot: int, asked_at: float) -> float:
         if time.monotonic() < self._unsure_until:

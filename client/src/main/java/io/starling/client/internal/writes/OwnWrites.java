@@ -60,8 +60,8 @@ public final class OwnWrites {
     }
 
     /** Whether a snapshot may lack anybody's late write, though a node that was asked so long ago has called it fresh. */
-    private boolean isStale(long snapshot, long ageNanos) {
-        return ageNanos >= LATE_NANOS || lacksOwn(snapshot, ageNanos);
+    private boolean isStale(long snapshot, long ageNanos, int missingMillis) {
+        return ageNanos + missingMillis * Loop.MILLI >= LATE_NANOS || lacksOwn(snapshot, ageNanos);
     }
 
     private boolean lacksOwn(long snapshot, long ageNanos) {
@@ -69,7 +69,7 @@ public final class OwnWrites {
     }
 
     public Answer judge(Answer answer, long ageNanos) {
-        if (answer.hasStaleBecause() || !isStale(answer.getSnapshot(), ageNanos)) {
+        if (answer.hasStaleBecause() || !isStale(answer.getSnapshot(), ageNanos, answer.getMissingMs())) {
             return answer;
         }
         StaleCause why = lacksOwn(answer.getSnapshot(), ageNanos) ? cause : LATE;
@@ -87,13 +87,13 @@ public final class OwnWrites {
     }
 
     public FenceMembers judge(FenceMembers members, long ageNanos) {
-        return isStale(members.getSnapshot(), ageNanos)
+        return isStale(members.getSnapshot(), ageNanos, members.getMissingMs())
                 ? members.toBuilder().setStale(true).build()
                 : members;
     }
 
     public EventsFrame judge(EventsFrame frame, long ageNanos) {
-        return isStale(frame.getProgress(), ageNanos)
+        return isStale(frame.getProgress(), ageNanos, 0)
                 ? frame.toBuilder().setStale(true).build()
                 : frame;
     }

@@ -14,7 +14,14 @@ public final class Snapshots {
     /** Far longer than a gateway may be behind the cuts before its log is sealed. */
     private static final long BATCH_LIFE_MICROS = 2_000_000;
 
+    private static final long MEETING_GAP_MICROS = 320_000;
+
     private Snapshots() {}
+
+    /** The first time from this one on at which the reads of members meet that have found no room, so that they share one image. */
+    public static long meetingFrom(long snapshot) {
+        return snapshot + Math.floorMod(-snapshot, MEETING_GAP_MICROS);
+    }
 
     /** The last snapshot that may commit a batch, if this is the newest that its gateway heard of while it used that log. */
     public static long lastForBatch(long heard) {

@@ -10,6 +10,9 @@ import java.util.Iterator;
  * order, and those of a circle or an area in no order.
  */
 public interface Answers extends Iterator<ByteString> {
+    /** About the most that a part has. */
+    int PART_BYTES = 256 << 10;
+
     /** About what it keeps in memory until it is dropped. */
     long heldBytes();
 

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.copies.Mail;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Sidework;
@@ -92,13 +93,14 @@ final class MemberReads {
         if (holds.isEmpty()) {
             return 0;
         }
+        boolean isMeeting = Snapshots.meetingFrom(copy.snapshot) < snapshot;
         for (Hold hold : holds.values()) {
             long wanted = hold.first.getSnapshot();
             if (copy.snapshot <= wanted
                     && wanted < snapshot
                     && hold.parts[copy.shard] == null
                     && (hold.shards & Masks.of(copy.shard)) != 0) {
-                hold.parts[copy.shard] = lists[copy.shard].take(copy, hold.first.getFence());
+                hold.parts[copy.shard] = lists[copy.shard].take(copy, hold.first.getFence(), isMeeting);
             }
         }
         return lists[copy.shard].endStep();

@@ -37,7 +37,7 @@ final class ShardMemberLists {
     private static final int COPY_BYTES = 320;
     private static final int PLACE_BYTES = 48;
 
-    /** Each image holds a copy of all that changes while it lives. */
+    /** Each image holds a copy of all that changes while it lives. The last is kept for meetings, or new reads would starve old ones. */
     private static final int MOST_IMAGES = 4;
 
     private final NodeRoom room;
@@ -96,8 +96,9 @@ final class ShardMemberLists {
     }
 
     /** Comes before a step, for each read that is due. */
-    MemberList take(ShardCopy copy, String fence) {
-        MemberList list = newest.computeIfAbsent(fence, name -> make(copy, name));
+    MemberList take(ShardCopy copy, String fence, boolean isMeeting) {
+        MemberList list =
+                newest.computeIfAbsent(fence, name -> make(copy, name, isMeeting ? MOST_IMAGES : MOST_IMAGES - 1));
         list.users++;
         return list;
     }
@@ -111,7 +112,7 @@ final class ShardMemberLists {
         return nanos;
     }
 
-    private MemberList make(ShardCopy copy, String name) {
+    private MemberList make(ShardCopy copy, String name, int mostImages) {
         workNanos += NANOS_PER_LIST;
         TableFences fences = copy.table.fences;
         Edition fence = fences.named(name);
@@ -121,7 +122,7 @@ final class ShardMemberLists {
         }
         head.setTotal(fences.countIn(fence));
         MemberList copied = copied(copy, fence, head.build());
-        return copied != null ? copied : inImage(copy, fence, head);
+        return copied != null ? copied : inImage(copy, fence, head, mostImages);
     }
 
     private MemberList empty(ShardMembers.Builder head) {
@@ -149,9 +150,9 @@ final class ShardMemberLists {
         return new MemberList(head, members::get, null, bytes);
     }
 
-    private MemberList inImage(ShardCopy copy, Edition fence, ShardMembers.Builder head) {
+    private MemberList inImage(ShardCopy copy, Edition fence, ShardMembers.Builder head, int mostImages) {
         long bytes = (long) PLACE_BYTES * head.getTotal();
-        if ((newestImage == null && images >= MOST_IMAGES) || (bytes > MOST_COPIED_BYTES && !room.fits(bytes))) {
+        if ((newestImage == null && images >= mostImages) || (bytes > MOST_COPIED_BYTES && !room.fits(bytes))) {
             return empty(head.setState(ShardMembers.State.MISSED));
         } else if (newestImage == null) {
             newestImage = new SharedImage(copy.table.image());

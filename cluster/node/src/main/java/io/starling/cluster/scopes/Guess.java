@@ -14,6 +14,7 @@ import io.starling.cluster.port.Encodings;
 import io.starling.model.Centres;
 import io.starling.model.Limits;
 import io.starling.model.geo.Sphere;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -97,7 +98,7 @@ final class Guess {
         double movedMeters = stayed ? 0 : metersBetween(place, centre) + SLACK_METERS;
         if (stayed && spareMeters == 0) {
             return Optional.of(
-                    converted(found, part -> head.clone().mergeFrom(part).build()));
+                    converted(found, part -> merge(head.clone(), part).build()));
         } else if (query.hasNearest()) {
             return rank(found.decoded(), head, movedMeters).map(Guess::encoded);
         } else if (movedMeters > spareMeters) {
@@ -130,7 +131,7 @@ final class Guess {
         while (found.hasNext()) {
             Answer part = Encodings.parse(Answer.parser(), found.next());
             count += measure(part, head.getCenter()).size();
-            head.mergeFrom(part.toBuilder().clearMembers().build());
+            merge(head, part).clearMembers();
         }
         return head.setCount(count).build();
     }
@@ -146,13 +147,14 @@ final class Guess {
                 .toList();
     }
 
-    /** It is stale if the centre's answer or the part is. */
+    /** It is stale if the centre's answer or the part is, and as soon. */
+    private static Answer.Builder merge(Answer.Builder head, Answer part) {
+        int missingMillis = Math.max(head.getMissingMs(), part.getMissingMs());
+        return head.mergeFrom(part).setMissingMs(missingMillis);
+    }
+
     private static Answer with(Answer.Builder head, Answer part, List<Member> members) {
-        return head.clone()
-                .mergeFrom(part)
-                .clearMembers()
-                .addAllMembers(members)
-                .build();
+        return merge(head.clone(), part).clearMembers().addAllMembers(members).build();
     }
 
     private static Center centreOf(Answer sighting) {
@@ -175,8 +177,20 @@ final class Guess {
 
     /** An answer may wait long for its reader, and takes many times its bytes while it is parsed. */
     private static Answers encoded(Answer answer) {
-        ByteString bytes = answer.toByteString();
-        return Answers.of(bytes.size(), Iterators.singletonIterator(bytes));
+        List<ByteString> parts = new ArrayList<>();
+        Answer.Builder part = answer.toBuilder().clearMembers();
+        int bytes = 0;
+        for (Member member : answer.getMembersList()) {
+            if (bytes >= Answers.PART_BYTES) {
+                parts.add(part.build().toByteString());
+                part.clearMembers();
+                bytes = 0;
+            }
+            part.addMembers(member);
+            bytes += member.getSerializedSize();
+        }
+        parts.add(part.build().toByteString());
+        return Answers.of(parts.stream().mapToLong(ByteString::size).sum(), parts.iterator());
     }
 
     private static Answers single(Answers found, Supplier<Answer> answer) {

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.copies.Mail;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.timeline.Timeline;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.MembersAsk;
 import io.starling.cluster.wire.ShardMembers;
@@ -48,10 +50,16 @@ final class MembersRead extends Lookup {
     private VisitorList visitors = new VisitorList();
     private int attempts;
 
+    /** How many of the last attempts in a row a copy has missed. */
+    private int misses;
+
     /** 0 between attempts. */
     private long snapshot;
 
     private long expectedNanos;
+
+    /** When the last of its callers came. */
+    private long lastAskedNanos = arrivedNanos;
 
     MembersRead(FenceReads reads, String fence, Reply<Optional<FencePort.Visitors>> reply) {
         super(reads, SpacePrefix.spaceOf(fence));
@@ -73,6 +81,7 @@ final class MembersRead extends Lookup {
     @Override
     void absorb(Lookup same) {
         replies.addAll(((MembersRead) same).replies);
+        lastAskedNanos = same.arrivedNanos;
     }
 
     @Override
@@ -86,7 +95,10 @@ final class MembersRead extends Lookup {
     @Override
     void proceed(long nowNanos) {
         if (snapshot == 0 && attempts > 0 && nowNanos - arrivedNanos > SETTLING_NANOS) {
-            fail("The cluster is still finding the members of new or changed fences. Try again shortly.");
+            fail(
+                    misses > 0
+                            ? "The ledger has no room for more reads of members now. Try again shortly."
+                            : "The cluster is still finding the members of new or changed fences. Try again shortly.");
         } else if (snapshot == 0) {
             attempt(nowNanos);
         } else if (reads.newest < snapshot) {
@@ -110,8 +122,12 @@ final class MembersRead extends Lookup {
             switch (part.getState()) {
                 case HELD -> take(part, shards);
                 case NO_FENCE -> finish(Optional.empty());
-                case UNSETTLED -> forget();
+                case UNSETTLED -> {
+                    misses = 0;
+                    forget();
+                }
                 default -> {
+                    misses++;
                     shunned.add(node);
                     forget();
                 }
@@ -127,7 +143,9 @@ final class MembersRead extends Lookup {
         awaited.remove(node);
         if (awaited.isEmpty()) {
             long cut = answer.getMembersResult().getShards(0).getSnapshot();
-            finish(Optional.of(visitors.at(cut, reads.timeline.isStale(SpacePrefix.spaceOf(fence), cut, nowNanos))));
+            int missingMillis =
+                    Timeline.missingMillis(lastAskedNanos, reads.timeline.answersPingsThrough(space, cut, nowNanos));
+            finish(Optional.of(visitors.at(cut, reads.timeline.isStale(space, cut, nowNanos), missingMillis)));
         }
     }
 
@@ -157,6 +175,7 @@ final class MembersRead extends Lookup {
         nextToken();
         expectedNanos = nowNanos;
         snapshot = reads.newest + (FIRST_LEAD_MICROS << Math.min(attempts++, MOST_DOUBLINGS));
+        snapshot = misses > 1 ? Snapshots.meetingFrom(snapshot) : snapshot;
         awaited.forEach(this::askFor);
         reads.barrier.want();
     }

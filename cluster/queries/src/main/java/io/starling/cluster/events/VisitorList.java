@@ -42,8 +42,8 @@ final class VisitorList implements FencePort.Visitors {
         return heldBytes - before;
     }
 
-    VisitorList at(long snapshot, boolean stale) {
-        head.setSnapshot(snapshot).setStale(stale);
+    VisitorList at(long snapshot, boolean stale, int missingMillis) {
+        head.setSnapshot(snapshot).setStale(stale).setMissingMs(stale ? 0 : missingMillis);
         return this;
     }
 

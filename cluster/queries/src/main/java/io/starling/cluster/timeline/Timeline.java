@@ -2,6 +2,7 @@ package io.starling.cluster.timeline;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import com.google.common.math.LongMath;
 import io.starling.api.v1.StaleCause;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
@@ -13,6 +14,7 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Unlisted;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.math.RoundingMode;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -181,6 +183,12 @@ public final class Timeline implements Follows.Cuts {
         }
         long awaitedNanos = Math.max(sourcesNanos, triedNanos);
         return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, Freshness.PROMISED_NANOS));
+    }
+
+    /** How long before its question a write may have come that an answer lacks, which has all up to that time. */
+    public static int missingMillis(long askedNanos, long throughNanos) {
+        long nanos = Math.max(0, Math.min(askedNanos - throughNanos, Freshness.PROMISED_NANOS));
+        return (int) LongMath.divide(nanos, TimeUnit.MILLISECONDS.toNanos(1), RoundingMode.CEILING);
     }
 
     /** For a reader that does not look at the lists. */

@@ -12,6 +12,7 @@ import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.FencesAtRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.World;
@@ -19,8 +20,10 @@ import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.ShardMembers;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
@@ -92,6 +95,36 @@ class ManyReadersTest {
         assertThat(counts).containsOnly((long) MEMBERS);
         assertThat(mostInAMillisecond()).isLessThanOrEqualTo(MOST_IN_A_MILLISECOND);
         assertThat(sentByNodeAndMillisecond.size()).isLessThanOrEqualTo(110 * MEMBERS);
+    }
+
+    /** The copies act as if other reads had taken all their images but the last. */
+    @Test
+    void aReadThatKeepsFindingNoRoomGoesToAMeeting() {
+        putFences(1);
+        enter(0, 10);
+        Set<Long> atMeetings = new HashSet<>();
+        cluster.tap = (from, to, message) -> {
+            FenceMessage sent = message.getLedger().getFences();
+            long snapshot = sent.getMembersAsk().getSnapshot();
+            if (sent.hasMembersAsk() && Snapshots.meetingFrom(snapshot) == snapshot) {
+                atMeetings.add(sent.getMembersAsk().getToken());
+            }
+            if (!sent.hasMembersResult()
+                    || atMeetings.contains(sent.getMembersResult().getToken())) {
+                return message;
+            }
+            var missed = message.toBuilder();
+            missed.getLedgerBuilder()
+                    .getFencesBuilder()
+                    .getMembersResultBuilder()
+                    .getShardsBuilder(0)
+                    .setState(ShardMembers.State.MISSED);
+            return missed.build();
+        };
+        readMembers("f0");
+        awaitAnswers(1);
+
+        assertThat(counts).containsExactly(10L);
     }
 
     @Test

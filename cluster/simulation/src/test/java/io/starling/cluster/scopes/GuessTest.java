@@ -2,6 +2,7 @@ package io.starling.cluster.scopes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.Members;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
@@ -9,6 +10,7 @@ import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.model.geo.Sphere;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,15 +33,36 @@ class GuessTest {
         assertThat(rankedAnew().decoded().getMembersCount()).isEqualTo(K);
     }
 
+    @Test
+    void itComesInPartsThatAnyClientTakes() {
+        List<String> tags = Collections.nCopies(64, "x".repeat(128));
+
+        assertThat(rankedAnew(tags)).toIterable().allMatch(part -> part.size() < 1 << 20);
+        assertThat(rankedAnew(tags).decoded().getMembersList()).hasSize(K).isSortedAccordingTo(Members.RANK);
+    }
+
+    @Test
+    void itTurnsStaleAsSoonAsItsCentreWould() {
+        assertThat(rankedAnew().decoded().getMissingMs()).isEqualTo(300);
+    }
+
     private static Answers rankedAnew() {
+        return rankedAnew(List.of());
+    }
+
+    private static Answers rankedAnew(List<String> tags) {
         var guess = new Guess(Query.newBuilder()
                 .setNearest(Nearest.newBuilder().setOf("van").setK(K))
                 .build());
         guess.moveTo(sighting(0));
         guess.widen(1, 1);
-        var found = Answer.newBuilder();
+        var found = Answer.newBuilder().setMissingMs(10);
         for (int i = 1; i <= guess.forMembers().getNearest().getK(); i++) {
-            found.addMembersBuilder().setId("car-" + i).setLonE7(1000 * i).setMeters(Sphere.meters(0, 0, 1000 * i, 0));
+            found.addMembersBuilder()
+                    .addAllTags(tags)
+                    .setId("car-" + i)
+                    .setLonE7(1000 * i)
+                    .setMeters(Sphere.meters(0, 0, 1000 * i, 0));
         }
         var parts = List.of(found.build().toByteString());
         return guess.correct(sighting(10), Answers.of(parts.get(0).size() / 2, parts.iterator()))
@@ -48,6 +71,7 @@ class GuessTest {
 
     private static Answer sighting(int lonE7) {
         return Answer.newBuilder()
+                .setMissingMs(300)
                 .addMembers(Member.newBuilder().setId("van").setLonE7(lonE7))
                 .build();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Verify;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
@@ -15,7 +16,6 @@ import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node refuses another sender's report, and a Java client asks for that car over a slow way back. */
 class SlowAnswerTest {
@@ -30,14 +30,21 @@ class SlowAnswerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An answer does not say for how long it stays fresh, so the node's and the client's limits add up",
-            withExceptions = AssertionError.class)
     void orHasTurnedLateOnTheWay() {
         assertThat(askAfter(250).getStale()).isTrue();
     }
 
+    @Test
+    void butNotIfTheWriteCouldNotChangeIt() {
+        assertThat(askAfter(250, Queries.circle(2, 48, 1000).build()).getStale())
+                .isFalse();
+    }
+
     private Answer askAfter(int refusedMs) {
+        return askAfter(refusedMs, Queries.nearest(13, 52, 1).build());
+    }
+
+    private Answer askAfter(int refusedMs, Query query) {
         world.runFor(millis(15_000));
         StarlingClient client = cluster.connect(ClientOptions::servers);
         world.runFor(millis(1_000));
@@ -48,8 +55,7 @@ class SlowAnswerTest {
         world.runFor(millis(refusedMs));
 
         cluster.names().forEach(node -> world.network().lengthen(node, Cluster.CLIENTS, millis(WAY_MS)));
-        CompletableFuture<Answer> answer =
-                client.query(Queries.nearest(13, 52, 1).build());
+        CompletableFuture<Answer> answer = client.query(query);
         world.runFor(millis(WAY_MS));
         Verify.verify(!answer.isDone(), "the way is not slow");
         world.runFor(millis(1_000));

@@ -101,7 +101,8 @@ final class FenceCalls {
             for (Iterator<FenceMembers> parts = visitors.parts(); parts.hasNext(); ) {
                 FenceMembers part = parts.next();
                 if (written == 0) {
-                    String head = "{\"snapshot\":" + part.getSnapshot() + ",\"stale\":" + part.getStale();
+                    String head = "{\"snapshot\":" + part.getSnapshot() + ",\"stale\":" + part.getStale()
+                            + (ReadCalls.wantsMissing(exchange) ? ",\"missingMs\":" + part.getMissingMs() : "");
                     output.next().add(ByteBuilder.ascii(head + ",\"objects\":["));
                 }
                 for (FenceMember member : part.getMembersList()) {

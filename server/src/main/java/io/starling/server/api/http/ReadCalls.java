@@ -49,7 +49,7 @@ final class ReadCalls {
                 if (!exchange.memory.addAnswer(parts.heldBytes())) {
                     throw Refusal.unavailable(exchange.memory.refusal());
                 }
-                exchange.answer(output -> output.results().answer(query, parts));
+                exchange.answer(output -> output.results().answer(query, parts, wantsMissing(exchange)));
             }));
         }));
     }
@@ -65,7 +65,7 @@ final class ReadCalls {
                 exchange.answer(output -> {
                     for (QueryBatch.Entry entry : batch.entries()) {
                         if (entry.isValid()) {
-                            output.results().answer(entry.query(), answers.get(entry.answer()));
+                            output.results().answer(entry.query(), answers.get(entry.answer()), wantsMissing(exchange));
                         } else {
                             output.results().error(entry.error());
                         }
@@ -73,6 +73,11 @@ final class ReadCalls {
                 });
             }));
         }));
+    }
+
+    /** Whether an answer is to say how old the writes may be that it lacks. */
+    static boolean wantsMissing(Exchange exchange) {
+        return exchange.request.headers().contains("starling-missing", "true", true);
     }
 
     private static QueryBatch readBatch(QueryPort port, byte[] lines, BadLines badLines) {

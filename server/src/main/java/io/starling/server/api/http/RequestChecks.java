@@ -72,7 +72,7 @@ final class RequestChecks {
         headers.set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
                         "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id,"
-                                + " starling-sent, starling-deadline, starling-held, starling-space, starling-client")
+                                + " starling-sent, starling-deadline, starling-held, starling-space, starling-client, starling-missing")
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, DELETE")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;

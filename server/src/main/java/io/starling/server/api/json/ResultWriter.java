@@ -56,20 +56,22 @@ public final class ResultWriter {
 
     /** The line that answers a one-shot query. */
     public void answer(Query query, Answer answer) throws IOException {
-        answer(query, Iterators.singletonIterator(answer.toByteString()));
+        answer(query, Iterators.singletonIterator(answer.toByteString()), false);
     }
 
     /** The same, from one or more encoded parts. It holds one part at a time. */
-    public void answer(Query query, Iterator<ByteString> parts) throws IOException {
+    public void answer(Query query, Iterator<ByteString> parts, boolean withMissing) throws IOException {
         Bytes part = Bytes.of(parts.next());
         long snapshot = 0;
         long count = 0;
+        long missingMillis = 0;
         boolean stale = false;
         byte[] cause = CauseJson.NONE;
         byte[] centre = {};
         for (Fields field = new Fields(part.array(), part.from(), part.to()); field.next(); ) {
             snapshot = field.number() == Answer.SNAPSHOT_FIELD_NUMBER ? field.value() : snapshot;
             count = field.number() == Answer.COUNT_FIELD_NUMBER ? field.value() : count;
+            missingMillis = field.number() == Answer.MISSING_MS_FIELD_NUMBER ? field.value() : missingMillis;
             stale |= field.number() == Answer.STALE_FIELD_NUMBER && field.value() != 0;
             if (field.number() == Answer.STALE_BECAUSE_FIELD_NUMBER) {
                 cause = CauseJson.of(
@@ -81,6 +83,9 @@ public final class ResultWriter {
         }
         json.writeStartObject();
         snapshot(snapshot, stale);
+        if (withMissing) {
+            json.writeNumberField("missingMs", missingMillis);
+        }
         json.writeRaw(new String(cause, StandardCharsets.UTF_8));
         json.writeRaw(new String(centre, StandardCharsets.UTF_8));
         if (query.getNearest().hasRoad()) {

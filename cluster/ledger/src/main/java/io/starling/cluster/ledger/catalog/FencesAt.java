@@ -14,7 +14,6 @@ public final class FencesAt {
 
     private final Edition[] candidates;
     private final long count;
-    private final int space;
     private final String before;
     private final long place;
     private final int most;
@@ -24,16 +23,21 @@ public final class FencesAt {
 
     private int next;
 
+    /** Those of all spaces, until their time has been counted. */
+    private int listed;
+
     /** Takes the name, with its prefix, that they must follow, and a {@link Place}. */
     FencesAt(Editions editions, int space, String before, long place, int most) {
         var hits = new Hits();
         editions.grid.find(Place.lon(place), Place.lat(place), hits);
+        listed = hits.size();
+        // Each space may have a search under way, so none may hold on to the fences of all.
+        hits.keepIf(editions, edition -> edition.space == space);
         candidates = new Edition[hits.size()];
         for (int hit = 0; hit < candidates.length; hit++) {
             candidates[hit] = hits.get(hit, editions);
         }
         count = editions.count();
-        this.space = space;
         this.before = before;
         this.place = place;
         this.most = most;
@@ -46,7 +50,8 @@ public final class FencesAt {
     /** Returns the nanoseconds that it should have taken, which are about so many at most. */
     public long search(long mostNanos) {
         var effort = new Effort();
-        long nanos = next == 0 ? (long) NANOS_PER_LISTING * candidates.length : 0;
+        long nanos = (long) NANOS_PER_LISTING * listed;
+        listed = 0;
         while (!isDone()) {
             Edition edition = candidates[next++];
             nanos += NANOS_PER_LOOK;
@@ -70,8 +75,7 @@ public final class FencesAt {
     }
 
     private boolean mayBeAmongTheFirst(Edition edition) {
-        return edition.space == space
-                && edition.holdsAt(count)
+        return edition.holdsAt(count)
                 && Catalog.byUtf8(edition.name, before) > 0
                 && (first.size() < most || Catalog.byUtf8(edition.name, first.lastKey()) < 0);
     }

@@ -16,6 +16,7 @@ import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.wire.Step;
 import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
+import io.starling.model.geo.Place;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,17 @@ class RoomForFencesTest {
         }
 
         assertThat(forward("billing")).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aSearchAtAPlaceHoldsNoFenceOfAnotherSpace() {
+        begin(1);
+        checkState(put("airport", GrowthLimit.ANY) == Outcome.APPLIED);
+        long place = Place.of(10_000_000, 10_000_000);
+
+        assertThat(catalog.fencesAt(SpacePrefix.DEFAULT, "", place, 10).isDone())
+                .isFalse();
+        assertThat(catalog.fencesAt(1, "", place, 10).isDone()).isTrue();
     }
 
     private Outcome forward(String name) {

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedMember;
 import io.starling.api.v1.Answer;
-import io.starling.api.v1.StaleCause;
 import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.changes.Unpacker;
 import io.starling.cluster.port.Answers;
@@ -20,7 +19,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -28,7 +26,6 @@ import java.util.function.Supplier;
  * so a member's fate is known by the time that it enters.
  */
 final class AnswerParts implements Answers {
-    private static final int PART_BYTES = 256 << 10;
     private static final int SPARE_BYTES = 1 << 10;
 
     /** To find a query's extent reads its members or its ids. */
@@ -72,7 +69,7 @@ final class AnswerParts implements Answers {
 
     /** The first change is a reset. Only the verdict is made here, and all else by the thread that reads it. */
     static Answers of(List<Piece> changes, Plan plan, Search search, long snapshot, Verdicts verdicts) {
-        Optional<StaleCause> stale = verdicts.of(
+        Answer verdict = verdicts.of(
                 snapshot,
                 () -> Extent.of(plan, search.isNearest() ? reach(changes, plan, search) : 0),
                 (long) STEPS_PER_WEIGHT * search.weight());
@@ -80,8 +77,7 @@ final class AnswerParts implements Answers {
         boolean ranked = search.isNearest();
         boolean counts = search.counts();
         return new Unread(
-                bytesOf(changes),
-                Suppliers.memoize(() -> new AnswerParts(changes, ranked, counts, snapshot, stale))::get);
+                bytesOf(changes), Suppliers.memoize(() -> new AnswerParts(changes, ranked, counts, verdict))::get);
     }
 
     private record Unread(long heldBytes, Supplier<AnswerParts> parts) implements Answers {
@@ -105,18 +101,16 @@ final class AnswerParts implements Answers {
     }
 
     private static float reach(List<Piece> changes, Plan plan, Search search) {
-        var all = new AnswerParts(new ArrayList<>(changes), true, search.counts(), 0, Optional.empty());
+        var all = new AnswerParts(new ArrayList<>(changes), true, search.counts(), Answer.getDefaultInstance());
         all.findMore();
         int members = all.found.size();
         return Extent.reach(plan, members, members == 0 ? 0 : (float) all.found.get(members - 1).newest.meters);
     }
 
-    private AnswerParts(
-            List<Piece> changes, boolean ranked, boolean counts, long snapshot, Optional<StaleCause> stale) {
+    private AnswerParts(List<Piece> changes, boolean ranked, boolean counts, Answer verdict) {
         this.changes = changes;
         this.ranked = ranked;
-        var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale.isPresent());
-        stale.ifPresent(answer::setStaleBecause);
+        Answer.Builder answer = verdict.toBuilder();
         if (counts) {
             read(changes.get(0));
             answer.setCount(reader.count());

@@ -116,7 +116,11 @@ public final class Batches {
         for (Batch batch : List.copyOf(pending)) {
             plans.publish(batch);
             var verdicts = new Verdicts(
-                    timeline, batch.queries.get(0).request.search().space, batch.reply.isShownIds(), env.nanos());
+                    timeline,
+                    batch.queries.get(0).request.search().space,
+                    batch.reply.isShownIds(),
+                    batch.arrivedNanos,
+                    env.nanos());
             long snapshot = batch.commonSnapshot(verdicts.through());
             if (!batch.failure.isEmpty()) {
                 fail(batch, batch.failure);

@@ -161,7 +161,7 @@ public final class OneShots implements Audience {
     private void answer(OneShot shot) {
         long now = env.nanos();
         Search search = shot.request.search();
-        var verdicts = new Verdicts(timeline, search.space, shot.reply.isShownIds(), now);
+        var verdicts = new Verdicts(timeline, search.space, shot.reply.isShownIds(), shot.arrivedNanos, now);
         if (shot.snapshot > verdicts.through()) {
             awaitingLists.add(shot);
         } else if (pending.contains(shot)) {
