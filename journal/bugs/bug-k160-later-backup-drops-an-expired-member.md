@@ -9,7 +9,7 @@
 **Fix.** From level 8 on, an expired object begins such a visit if it has the backup's report, and the visit or that report is newer than the backups that both sides share. It gets the rest of its wait, as a new id does.
 Without that condition, each further backup would begin the visit again after its wait had run out here.
 
-The random histories had no reports that expire. With them they found the same mistake in two more places: an expired member that a returning backup lacked was kept and not named, since only present objects counted. Members now count too.
+The random histories had no reports that expire. With them they found the same mistake elsewhere: an expired member that a returning backup lacked, or had without a report, was kept and not named, since only present objects counted. Members now count wherever a restore asks whether callers see an object. The second case took 330 seeds.
 
 **Cost.** None outside restores.
 

@@ -69,6 +69,11 @@ public final class TableFences {
         return scan.met;
     }
 
+    /** Whether the cluster has ever had a fence. */
+    public boolean hasSeenAny() {
+        return judge.seen > 0;
+    }
+
     /** That of its last event, or 0. */
     public long lastEvent() {
         return judge.events.lastSnapshot;

@@ -138,7 +138,7 @@ final class Differences {
 
     /** For what the backup has set under this version. If its cluster has forgotten the removal, that is of an earlier object. */
     private boolean isProvedRemoved(Version version) {
-        return join.removal().isAfter(version) && (!related || (!table.isPresent(slot) && hasLaterReport()));
+        return join.removal().isAfter(version) && (!related || (!table.isPresentOrMember(slot) && hasLaterReport()));
     }
 
     /** Versions order these, unless the backup's cluster has had them, forgotten the id, and used it again. */
@@ -148,7 +148,7 @@ final class Differences {
         }
         Version report = Version.ofReport(stored);
         boolean isLater = !hasItsReport && hasLaterReport();
-        return (hasItsReport || isLater || !(table.isPresent(slot) || stored.getPlaced()))
+        return (hasItsReport || isLater || !(table.isPresentOrMember(slot) || stored.getPlaced()))
                 && (labels.tags().equals(Set.copyOf(stored.getTagsList()))
                         || (isLater && join.ofTags().isAfter(report)))
                 && (join.hasJust(FieldSet.of(stored.getFields()))

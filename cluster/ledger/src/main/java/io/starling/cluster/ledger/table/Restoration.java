@@ -91,7 +91,7 @@ final class Restoration {
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank, kinship));
         boolean another = !anew && (mayBeTheNext || isOfAnotherObject(mayHaveEnded));
         takes = !another && (!mayHaveEnded || stored.getRevive());
-        boolean harms = tried.shows() || ((isNewer || mayBeTheNext) && (stored.getPlaced() || table.isPresent(found)));
+        boolean harms = tried.shows() || ((isNewer || mayBeTheNext) && (stored.getPlaced() || isSeen()));
         join = takes ? tried : new Join(table, found);
         moves = takes && (isNewer || (anew && !isStored()));
         restored = wasRestored && (standing.isNews() || !(moves || join.shows()));
@@ -242,7 +242,7 @@ final class Restoration {
     /** Whether the table's report has the lower version, but is the later. Its id has then been forgotten and used again. */
     private boolean isOfAnotherObject(boolean mayHaveEnded) {
         return isNewer
-                && table.isPresent(found)
+                && isSeen()
                 && ((mayHaveEnded && record().applied() > stored.getReported())
                         || (stored.hasBackup()
                                 && record().wasTakenAfter(stored.getReported() + ReportEffects.CLOCK_LEAD_MICROS)));
@@ -276,6 +276,10 @@ final class Restoration {
                 && row.follows(RowRule.PROVED_RESTORES)
                 && found != IdIndex.ABSENT
                 && gone < Math.min(record().goneSince(), table.snapshot);
+    }
+
+    private boolean isSeen() {
+        return row.follows(RowRule.PROVED_RESTORES) ? table.isPresentOrMember(found) : table.isPresent(found);
     }
 
     private ObjectRecord record() {

@@ -174,7 +174,7 @@ final class RestoreEffects {
                 : Standing.of(backup, from, Lineage.NONE, table.losses);
         // It has been written here, but nothing shows that this came after its end there.
         boolean isUnproved = row.follows(RowRule.PROVED_RESTORES)
-                && (table.isPresent(slot) || table.fences.visitCountOf(slot) > 0)
+                && table.isPresentOrMember(slot)
                 && !table.pages.record(slot).isRestored()
                 && table.pages.record(slot).applied() < backup.getBackup().getSnapshot();
         return standing == Standing.LATER && isUnproved ? Standing.PERHAPS_LATER : standing;

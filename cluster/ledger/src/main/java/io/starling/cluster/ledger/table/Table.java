@@ -155,7 +155,7 @@ public final class Table implements ShardWatcher.Contents {
         markClock = markClock.after(fences.upSince(), next);
         fences.onStep(last, next, markClock.timeAt(next.getSnapshot()), markClock.downMicros());
         keys.onStep(last, next, markClock);
-        unnoted.onStep(next, ids > 0);
+        unnoted.onStep(next, ids > 0, fences.hasSeenAny());
         ownWrites.onStep(next, ids > 0);
         clockGapMicros = next.getClockGapMicros();
     }
@@ -276,9 +276,14 @@ public final class Table implements ShardWatcher.Contents {
         return slot;
     }
 
-    /** This and {@link #labels} also take {@link IdIndex#ABSENT}. */
+    /** This and the next two also take {@link IdIndex#ABSENT}. */
     boolean isPresent(int found) {
         return found != IdIndex.ABSENT && pages.record(found).isPresent(snapshot);
+    }
+
+    /** Callers also see an object that has expired, while it waits to leave a fence. */
+    boolean isPresentOrMember(int found) {
+        return isPresent(found) || fences.visitCountOf(found) > 0;
     }
 
     LabelSet labels(int found) {

@@ -17,8 +17,20 @@ final class UnnotedRestores {
     private long until;
     private final Map<Integer, Long> bySpace = new TreeMap<>();
 
+    private boolean wasBelowSix;
+
+    /**
+     * Fences can have come from a backup without any object. Only exports go by this, since a copy that loads a checkpoint just before
+     * the migration cannot know it.
+     */
+    private long fencesUntil;
+
     /** Below level 8, a quiet table stays in doubt until its next entry. */
-    void onStep(Step next, boolean hasIds) {
+    void onStep(Step next, boolean hasIds, boolean hasFences) {
+        if (wasBelowSix && hasFences && next.getLevel() >= Level.EIGHT) {
+            fencesUntil = next.getSnapshot();
+        }
+        wasBelowSix = next.getLevel() < Level.SIX;
         if (!noting && hasIds && next.getLevel() >= Level.EIGHT) {
             noting = true;
             until = next.getSnapshot();
@@ -53,18 +65,22 @@ final class UnnotedRestores {
 
     /** The same for an image. All ids are in doubt while its table has had no row of level 6. */
     static long until(ImageHead head) {
-        return head.hasUnnotedUntil() || head.getSlots() == 0 ? head.getUnnotedUntil() : head.getSnapshot();
+        return Math.max(
+                head.getUnnotedFencesUntil(),
+                head.hasUnnotedUntil() || head.getSlots() == 0 ? head.getUnnotedUntil() : head.getSnapshot());
     }
 
     ImageHead.Builder addTo(ImageHead.Builder head) {
         bySpace.forEach((space, snapshot) ->
                 head.addUnnotedSpacesBuilder().setSpace(space).setUntil(snapshot));
+        head.setUnnotedFencesUntil(fencesUntil);
         return noting ? head.setUnnotedUntil(until) : head;
     }
 
     void load(ImageHead head) {
         noting = head.hasUnnotedUntil();
         until = head.getUnnotedUntil();
+        fencesUntil = head.getUnnotedFencesUntil();
         head.getUnnotedSpacesList().forEach(each -> bySpace.put(each.getSpace(), each.getUntil()));
     }
 }

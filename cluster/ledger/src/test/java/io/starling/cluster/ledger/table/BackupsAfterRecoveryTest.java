@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.table.BackedUpTable.Backup;
@@ -139,6 +140,23 @@ class BackupsAfterRecoveryTest {
 
         try (TableImage image = second.steps.rows.table.image()) {
             assertThat(image.unnotedUntil()).isLessThan(afterTheUpgrade.id().getSnapshot());
+        }
+    }
+
+    @ParameterizedTest(name = "from level {0}")
+    @ValueSource(ints = {5, 7})
+    void fencesWithoutObjectsAreInDoubtIfTheyHaveMigrated(int level) {
+        var depot = FenceOp.newBuilder();
+        depot.getPutBuilder().setName("depot").setVersion(1).getCircleBuilder().setMeters(100);
+        second.steps.rows.format = level;
+        second.take(List.of(depot.build()), List.of());
+        long put = second.now();
+        second.steps.rows.format = Level.EIGHT;
+        second.write();
+        second.steps.reload();
+
+        try (TableImage image = second.steps.rows.table.image()) {
+            assertThat(image.unnotedUntil() >= put).isEqualTo(level < Level.SIX);
         }
     }
 

@@ -302,14 +302,18 @@ class RestoredBackupsTest {
                 .containsExactly("ENTER", "LEAVE");
     }
 
-    @Test
-    void suchAMemberIsNamedIfAReturningBackupLacksIt() {
+    @ParameterizedTest(name = "the backup has a mark's end under its id: {0}")
+    @ValueSource(booleans = {false, true})
+    void suchAMemberIsNamedIfAReturningBackupLacksIt(boolean marked) {
         FenceOp.Builder queue = fences(1).get(0).toBuilder();
         queue.getPutBuilder().setLeaveAfterSeconds(600);
         first.take(List.of(queue.build()), List.of(TestTable.parse(REPORT + "1 ttl_seconds:0.001")));
         second.restore(first.backup());
         second.write(REMOVAL + 2);
         second.forget();
+        if (marked) {
+            second.write("id:'car' op:MARK mark{drop:'banned' key:'1'}");
+        }
         first.write(release("ride").replace("'car'", "'van'"));
 
         assertThat(first.restore(second.backup())).containsExactly("car");
