@@ -84,7 +84,7 @@ final class Planner {
         soundness = new Soundness(configuration, roll);
         replicas = new Replicas(configuration, roll, soundness, nowNanos);
         voters = new Voters(configuration, self, roll::keepsCrashing);
-        regions = new Regions(configuration, roll, nowNanos);
+        regions = new Regions(configuration, roll, maps, nowNanos);
         gateways = new Gateways(configuration, roll, membership.laggards(), nowNanos);
         outage = new Outage(configuration, roll);
         drains = new Drains(configuration, roll, this);

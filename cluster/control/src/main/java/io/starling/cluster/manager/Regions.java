@@ -8,6 +8,7 @@ import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Situation;
 import io.starling.cluster.manager.roles.Spread;
+import io.starling.cluster.maps.MapPlanner;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.placement.Host;
@@ -15,6 +16,7 @@ import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.placement.Placement;
 import io.starling.cluster.placement.Round;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
@@ -48,6 +50,7 @@ final class Regions {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final MapPlanner maps;
     private final Placement placement;
     private final Overlap overlap;
     private boolean twins = true;
@@ -58,9 +61,10 @@ final class Regions {
     /** Those that the last round knew of. */
     private final Map<Peer, NodeRecord.Drain> drains = new HashMap<>();
 
-    Regions(Configuration configuration, Roll roll, long nowNanos) {
+    Regions(Configuration configuration, Roll roll, MapPlanner maps, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
+        this.maps = maps;
         placement = new Placement(nowNanos);
         overlap = new Overlap(configuration, roll);
     }
@@ -137,6 +141,7 @@ final class Regions {
                     && (node.getHealth() == NodeRecord.Health.SLOW || node.getCatchingUp());
             long roomBytes =
                     roll.of(node).map(contact -> contact.memory().roomBytes()).orElse(Long.MAX_VALUE);
+            HostReport report = roll.of(node).map(Contact::host).orElse(null);
             hosts.add(new Host(
                     node.getPeer(),
                     node.getHosts(),
@@ -147,9 +152,10 @@ final class Regions {
                     !central.test(node) ? 1 : left * leftByCopies(node, keepers),
                     roomBytes,
                     roll.of(node).map(contact -> contact.memory().marginBytes()).orElse(0L),
+                    report == null ? Set.of() : maps.lackedBy(Configuration.name(node)),
                     slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
                     node.getHealth() == NodeRecord.Health.SILENT,
-                    roll.of(node).map(Contact::host).orElse(null)));
+                    report));
         }
         return hosts;
     }

@@ -125,6 +125,16 @@ public final class MapPlanner {
                         && !Copies.of(own.file(), answering()).isLost());
     }
 
+    /** The hashes of the maps that the member did not have at its last report. */
+    public Set<Long> lackedBy(String node) {
+        List<Long> held = reports.apply(node).getHeldList();
+        return configuration.maps().getEntriesList().stream()
+                .filter(MapEntry::hasFile)
+                .map(entry -> entry.getFile().getHash())
+                .filter(hash -> !held.contains(hash))
+                .collect(Collectors.toSet());
+    }
+
     /** Whether some map is short of copies, and has one to make them from. */
     public boolean isRepairing() {
         return copies().anyMatch(copies -> !copies.isLost() && copies.isShortOf(Copies.WANTED));

@@ -3,6 +3,7 @@ package io.starling.cluster.placement;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param capacity the work of each of them beside that of other threads, usually 1. At 0 it is emptied as in a full drain.
  * @param roomBytes how much it should hold in regions. Above that, it gives some to nodes with room.
  * @param marginBytes how much more it can hold before it is full, or 0 if that is not known
+ * @param lackedMaps the hashes of the road maps on which it cannot answer
  * @param silent whether it is overdue. It keeps what it has and gets nothing new, so a false alarm moves nothing.
  * @param report its latest, or null if this leader has yet to hear one
  */
@@ -27,6 +29,7 @@ public record Host(
         double capacity,
         long roomBytes,
         long marginBytes,
+        Set<Long> lackedMaps,
         NodeRecord.Drain drain,
         boolean silent,
         @Nullable HostReport report) {

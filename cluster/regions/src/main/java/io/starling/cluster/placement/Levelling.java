@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -102,13 +103,37 @@ final class Levelling {
                                 worker -> isJudged(worker)
                                         && (full
                                                 ? siting.excess(worker, tile.cost.bytes) == 0
-                                                : siting.hasRoom(worker, tile.cost.bytes))
+                                                : siting.hasRoom(worker, tile.cost.bytes) && keepsMaps(copy, worker))
                                         && budget.allows(worker));
                 if (taker != null) {
                     take(new Step(copy, taker, null, tile.fraction(copy), 0));
                 }
             }
         }
+    }
+
+    /** Where all hosts of a box lack a road map, moves one of its copies to a host that has it. */
+    void followMaps() {
+        for (Worker giver : draft.workers) {
+            for (Copy copy : giver.host.lackedMaps().isEmpty() ? List.<Copy>of() : giver.copies) {
+                Tile tile = copy.tile;
+                Set<Long> missing = RoadMaps.missing(giver, twinsOf(copy));
+                if (!missing.isEmpty()) {
+                    moveToAny(
+                            copy,
+                            worker -> !worker.host.lackedMaps().containsAll(missing)
+                                    && isJudged(worker)
+                                    && !tile.failed.contains(worker)
+                                    && siting.hasRoom(worker, tile.cost.bytes)
+                                    && budget.allows(worker));
+                }
+            }
+        }
+    }
+
+    private static boolean keepsMaps(Copy copy, Worker taker) {
+        return taker.host.lackedMaps().isEmpty()
+                || RoadMaps.areKept(Objects.requireNonNull(copy.worker), taker, twinsOf(copy));
     }
 
     private void empty(Worker giver) {
@@ -196,8 +221,9 @@ final class Levelling {
     /** Returns the best of the hosts that take it, or null if it stays. */
     private @Nullable Worker moveToAny(Copy copy, Predicate<Worker> takes) {
         Tile tile = copy.tile;
-        Worker taker =
-                isFree(tile) && budget.allowsLoading() ? siting.choose(tile, twinsOf(copy), copy.load, takes) : null;
+        Worker taker = isFree(tile) && budget.allowsLoading()
+                ? siting.choose(tile, twinsOf(copy), copy.load, takes.and(worker -> keepsMaps(copy, worker)))
+                : null;
         if (taker != null) {
             take(new Step(copy, taker, null, tile.fraction(copy), 0));
         }
@@ -299,6 +325,7 @@ final class Levelling {
                 copy.load,
                 worker -> takes.test(worker)
                         && siting.hasRoom(worker, tile.cost.bytes)
+                        && keepsMaps(copy, worker)
                         && isWorth(gain(giver, copy.load, worker, copy.load), seconds));
         return taker == null ? null : new Step(copy, taker, null, part, gain(giver, copy.load, taker, copy.load));
     }

@@ -67,6 +67,7 @@ public final class Placement {
             redundancy.trim();
             if (whole) {
                 levelling.makeRoom();
+                levelling.followMaps();
             }
             if (whole && lateness == Lateness.NONE) {
                 levelling.level(seconds);

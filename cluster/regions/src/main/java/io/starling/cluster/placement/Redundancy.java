@@ -116,6 +116,7 @@ final class Redundancy {
             if ((tile.copies.size() > needed || tile.any(copy -> !copy.keeps())) && tile.isSteady()) {
                 tile.copies.stream()
                         .filter(copy -> (tile.copies.size() > needed || !copy.keeps()) && isSafeWithout(copy))
+                        .filter(copy -> !copy.keeps() || !hasTheOnlyMap(copy))
                         .min(Comparator.comparing(Copy::stays)
                                 .thenComparing(copy -> copy.share() > 0)
                                 .thenComparingDouble(copy ->
@@ -206,6 +207,11 @@ final class Redundancy {
     private boolean isSafeWithout(Copy spare) {
         List<Worker> rest = holders(spare.tile, copy -> copy.keeps() && !copy.equals(spare));
         return siting.areSafe(rest) && rest.stream().anyMatch(Worker::stays);
+    }
+
+    private static boolean hasTheOnlyMap(Copy spare) {
+        return RoadMaps.isNeeded(
+                Objects.requireNonNull(spare.worker), holders(spare.tile, copy -> copy.keeps() && !copy.equals(spare)));
     }
 
     private boolean canAdd(Tile tile) {

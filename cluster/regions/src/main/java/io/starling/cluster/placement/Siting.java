@@ -13,6 +13,9 @@ final class Siting {
     /** More than any level. */
     private static final double LAST_RESORT = 1e6;
 
+    /** Worse than to wake a host in reserve. */
+    private static final double WITHOUT_MAP = 0.75 * LAST_RESORT;
+
     private static final double ANY_ROOM_BYTES = 1e13;
 
     private final Draft draft;
@@ -126,6 +129,8 @@ final class Siting {
                                     ? LAST_RESORT
                                     : 0);
             score += LAST_RESORT * excess(worker, tile.cost.bytes) + (worker.inReserve ? LAST_RESORT / 2 : 0);
+            boolean isLast = others.size() + 1 >= leastCopies();
+            score += isLast && !RoadMaps.missing(worker, others).isEmpty() ? WITHOUT_MAP : 0;
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))

@@ -50,6 +50,7 @@ final class ModelCluster {
         double mostObjects = Double.POSITIVE_INFINITY;
 
         long marginBytes;
+        Set<Long> lackedMaps = Set.of();
         double slowness = 1;
         Drain drain = Drain.NONE;
         boolean silent;
@@ -236,6 +237,7 @@ final class ModelCluster {
                     m.capacity,
                     m.budgetBytes,
                     m.marginBytes,
+                    m.lackedMaps,
                     m.drain,
                     m.silent,
                     report));

@@ -88,6 +88,48 @@ class PlacementTest {
         }
     }
 
+    @ParameterizedTest(name = "{0} objects")
+    @ValueSource(doubles = {1e3, 2e6})
+    void eachBoxComesToAHostWithEachRoadMap(double objects) {
+        var cluster = new ModelCluster(SEED, 9, 2, 1, 3);
+        cluster.traffic.city(0, objects, objects / 20);
+        cluster.settle();
+        List<Member> all = List.copyOf(cluster.members.values());
+
+        all.subList(0, 6).forEach(member -> member.lackedMaps = Set.of(1L));
+        all.get(6).lackedMaps = Set.of(2L);
+        cluster.settle();
+        assertThat(hasAllMaps(cluster)).isTrue();
+
+        cluster.lose(all.get(8)::equals);
+        cluster.settle();
+        assertThat(hasAllMaps(cluster)).isTrue();
+        assertApart(cluster, 2, member -> member.zone);
+    }
+
+    @Test
+    void noBoxLosesItsRoadMapToHostsThatHaveJustJoined() {
+        var cluster = new ModelCluster(SEED, 3, 2);
+        cluster.traffic.city(0, 2e6, 1e5);
+        cluster.settle();
+
+        IntStream.range(3, 12).forEach(node -> cluster.start("n" + node, "m" + node, "z0").lackedMaps = Set.of(1L));
+        for (int step = 0; step < 300; step++) {
+            cluster.step();
+            assertThat(hasAllMaps(cluster)).isTrue();
+        }
+
+        assertThat(cluster.members.values()).allMatch(member -> member.busy > 0);
+    }
+
+    private static boolean hasAllMaps(ModelCluster cluster) {
+        return cluster.boxes().values().stream()
+                .allMatch(twins -> LongStream.of(1, 2)
+                        .allMatch(map -> twins.stream()
+                                .anyMatch(twin ->
+                                        !cluster.ownerOf(twin).lackedMaps.contains(map))));
+    }
+
     @Test
     void aHostThatIsAboutToRestartKeepsItsSpares() {
         var cluster = new ModelCluster(SEED, 5, 4);
