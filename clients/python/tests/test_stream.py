@@ -135,6 +135,17 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(StarlingError, "full"):
             await until(lambda: new.result)
 
+    async def test_a_new_watch_waits_for_a_map_that_is_on_its_way(self):
+        async def on_line(line, socket, _):
+            if line["op"] == "watch":
+                soon = {"query": line["query"], "version": line["version"], "error": "no", "noRoom": True, "soon": True}
+                await socket.send_json(soon if script.pop(0) else result_of(line))
+
+        script = [True, True, False]
+        rider = (await self.connect(on_line, patience=60)).watch(SMALL)
+        await until(lambda: rider.result)
+        self.assertEqual(script, [])
+
     async def test_a_moved_watch_waits_for_room_too(self):
         async def on_line(line, socket, _):
             if line["op"] == "watch":

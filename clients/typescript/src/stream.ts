@@ -29,7 +29,7 @@ type ProgressLine = {
   staleBecause?: StaleCause;
 };
 type QueryLine = { query: string; version?: number } & (
-  SentResult | { error: string; noRoom?: true } | { accepted: true }
+  SentResult | { error: string; noRoom?: true; soon?: true } | { accepted: true }
 );
 type Line = ProgressLine | QueryLine | { stream: string } | { leaving: true } | { error: string };
 
@@ -237,7 +237,7 @@ export class Stream {
   #onQueryLine(line: QueryLine): boolean {
     const state = this.#watches.get(line.query);
     if (!state || (line.version ?? state.version) !== state.version) return false;
-    if ('noRoom' in line && state.hasRun) this.#askAgainLater(state);
+    if ('soon' in line || ('noRoom' in line && state.hasRun)) this.#askAgainLater(state);
     else if ('error' in line) state.fail(line.error);
     if (!('snapshot' in line)) return false;
     state.onResult(line, this.#progress);

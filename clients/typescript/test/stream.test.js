@@ -131,6 +131,17 @@ test('a running watch waits for room, and a new one throws', async (context) => 
   );
 });
 
+test('a new watch waits for a map that is on its way', async (context) => {
+  const script = [true, true, false];
+  const node = await connect(context, { patienceMs: 60_000 }, (line, send) => {
+    const soon = { query: line.query, version: line.version, error: 'no', noRoom: true, soon: true };
+    if (line.op === 'watch') send(script.shift() ? soon : resultOf(line));
+  });
+  const rider = node.starling.watch(SMALL);
+  await until(() => rider.result);
+  assert.deepEqual(script, []);
+});
+
 test('a moved watch waits for room too', async (context) => {
   const script = [false, true, true, false];
   const node = await connect(context, { patienceMs: 60_000 }, (line, send) => {

@@ -217,7 +217,7 @@ class Stream:
         state = self._watches.get(line["query"])
         if state is None or line.get("version", state.version) != state.version:
             return False
-        if line.get("noRoom") and state.has_run:
+        if line.get("soon") or (line.get("noRoom") and state.has_run):
             asyncio.get_running_loop().call_later(
                 LONGEST_PAUSE_SECONDS, self._ask_again, state, state.version, self._opened_at)
         elif "error" in line:

@@ -698,6 +698,25 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void butWaitsWhileItsMapIsOnItsWayToOne() {
+        query.replace(QUERY);
+        pass(50);
+        WatchFrame.Builder fetching = noRoom(2);
+        fetching.getReceiptsBuilder(0).setSoon(true);
+        streamOf(home).send(fetching);
+        pass(50);
+        streamOf(spare).send(noRoom(2));
+        int asked = streamOf(home).watches.size() + streamOf(spare).watches.size();
+
+        passUntil(
+                "another round",
+                5000,
+                () -> streamOf(home).watches.size() + streamOf(spare).watches.size() > asked);
+
+        assertThat(heard).doesNotContain("full");
+    }
+
+    @Test
     void aMovedQueryWaitsForRoomAfterAFailover() {
         streamOf(home).fail("it was killed");
         query.replace(QUERY);

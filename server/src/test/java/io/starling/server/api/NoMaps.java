@@ -49,6 +49,11 @@ final class NoMaps implements MapPort {
     }
 
     @Override
+    public boolean isComing(String name) {
+        return false;
+    }
+
+    @Override
     public boolean standsFor(String name, long hash) {
         return false;
     }

@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 /**
  * The queries that some gateway had no room for. Each tries the others, also those behind a balancer. If none takes it,
  * one that was running waits for room, as stale, and a new one fails. A replaced one waits only after a failover.
+ * Any query waits while its map is on its way to one of them.
  */
 final class Rejects {
     private static final long PAUSE_NANOS = 250 * Loop.MILLI;
@@ -38,7 +39,7 @@ final class Rejects {
         void searchBeyond(Set<String> full);
     }
 
-    private record Round(Set<String> tried, String error, long startNanos) {}
+    private record Round(Set<String> tried, Set<String> fetching, String error, long startNanos) {}
 
     private record Waiting(KeptQuery query, long untilNanos) {}
 
@@ -62,11 +63,14 @@ final class Rejects {
     }
 
     /** The query is registered nowhere now. */
-    void add(KeptQuery query, String place, String error) {
+    void add(KeptQuery query, String place, String error, boolean soon) {
         long now = loop.now();
         full.impose(place);
-        Round round = rounds.computeIfAbsent(query, first -> new Round(new HashSet<>(), error, now));
+        Round round = rounds.computeIfAbsent(query, first -> new Round(new HashSet<>(), new HashSet<>(), error, now));
         round.tried.add(place);
+        if (soon) {
+            round.fetching.add(place);
+        }
         if (!placer.test(query, round.tried)) {
             waiting.add(new Waiting(query, now + PAUSE_NANOS));
         }
@@ -98,7 +102,7 @@ final class Rejects {
             Round round = rounds.get(query);
             boolean running = query.shownVersion == query.askedVersion
                     || (query.shownVersion > 0 && now < countedTwiceUntilNanos);
-            if (round != null && !running && isOver(round, wanted, now)) {
+            if (round != null && !running && round.fetching.isEmpty() && isOver(round, wanted, now)) {
                 watcher.fail(query, new StarlingException(Status.Code.RESOURCE_EXHAUSTED, round.error));
             }
             if (query.shown.closed || placer.test(query, round == null ? Set.of() : round.tried)) {

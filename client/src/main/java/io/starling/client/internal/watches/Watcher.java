@@ -290,11 +290,11 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
     }
 
     @Override
-    public void onNoRoom(WatchStream stream, KeptQuery query, String error) {
+    public void onNoRoom(WatchStream stream, KeptQuery query, String error, boolean soon) {
         synchronized (resultLock) {
             stream.release(query);
         }
-        placement.rejects.add(query, stream.place, error);
+        placement.rejects.add(query, stream.place, error, soon);
     }
 
     @Override
@@ -357,7 +357,7 @@ final class Watcher implements KeptQuery.Keeper, WatchStream.Owner, Placement.Ow
             List<KeptQuery> suspects = stream.queries.stream()
                     .filter(query -> query.askedArea && query.shownVersion != query.askedVersion)
                     .toList();
-            suspects.forEach(query -> onNoRoom(stream, query, new Failure(stream.gateway, status).message()));
+            suspects.forEach(query -> onNoRoom(stream, query, new Failure(stream.gateway, status).message(), false));
             placement.rejects.onStreamTooLarge();
         } else if (!status.isOk() && stream.wasHeard()) {
             placement.rejects.onStreamLost();

@@ -34,6 +34,9 @@ public interface MapPort {
     /** Empty while the node cannot tell, or has yet to fetch it. Throws {@link BadInput} if there is no such map. */
     Optional<RoadMap> find(String name);
 
+    /** For a map that was not found: false if this node cannot take it, or no node has it. */
+    boolean isComing(String name);
+
     /** Whether the name stands for the map with this hash. That is certain for a read whose barrier has passed. */
     boolean standsFor(String name, long hash);
 

@@ -51,6 +51,7 @@ public final class MapKeeper {
     private volatile Catalog catalog;
     private volatile MapOrders orders = MapOrders.getDefaultInstance();
     private volatile OptionalLong confirmedNanos = OptionalLong.empty();
+    private volatile Set<Long> troubled = Set.of();
     private volatile IntPredicate isDeletedSpace = space -> false;
 
     /**
@@ -124,6 +125,7 @@ public final class MapKeeper {
         Set<Long> needed = needed();
         Map<Long, String> troubles = new TreeMap<>(fetcher == null ? Map.of() : fetcher.troubles());
         troubles.putAll(folder == null ? Map.of() : folder.unmended());
+        troubled = Set.copyOf(troubles.keySet());
         var report = MapReport.newBuilder()
                 .setVersion(catalog.version())
                 .setRead(folder != null && folder.isRead())
@@ -156,6 +158,14 @@ public final class MapKeeper {
 
     MapOrders orders() {
         return orders;
+    }
+
+    /** Whether to wait for the file with this hash is of use. Any thread may call it. */
+    boolean mayGet(long hash) {
+        return !troubled.contains(hash)
+                && orders.getSpreadsList().stream()
+                        .noneMatch(
+                                spread -> spread.getLost() && spread.getFile().getHash() == hash);
     }
 
     /** Whether a poll has come lately. It may have been held up, so only {@link MapNames#isCurrent} is proof. */

@@ -118,6 +118,11 @@ final class SpaceMaps implements MapPort {
     }
 
     @Override
+    public boolean isComing(String name) {
+        return keeper.env.maps().names.hashOf(space, name).stream().allMatch(keeper::mayGet);
+    }
+
+    @Override
     public boolean standsFor(String name, long hash) {
         return keeper.env.maps().names.hashOf(space, name).equals(OptionalLong.of(hash));
     }

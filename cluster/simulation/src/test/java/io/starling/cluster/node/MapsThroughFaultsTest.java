@@ -279,16 +279,28 @@ class MapsThroughFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K126: it is told that the node has no room", withExceptions = AssertionError.class)
-    void soDoesANewWatch() {
+    void aNewWatchIsToldToKeepAskingForSuchAMap() {
         joinWithSlowMap();
         var riders = new Riders(taxis, at("d"), 1, true);
         world.runFor(millis(6_000));
-        assertThat(riders.errors).isEmpty();
+        assertThat(riders.errors).singleElement().matches(receipt -> receipt.getNoRoom() && receipt.getSoon());
+
+        riders.walk();
+        world.runFor(millis(500));
+        assertThat(riders.answered()).isOne();
     }
 
     @Test
-    @ExpectedToFail(value = "K165: placement does not look at maps", withExceptions = AssertionError.class)
+    void butNotForOneThatTheNodeCannotTake() {
+        start(4);
+        leaveRoomOnlyForSmallMaps("d");
+        assertThat(taxis.put(at("a"), LARGE)).isEqualTo("done");
+        var riders = new Riders(taxis, at("d"), 1, true);
+        world.runFor(millis(500));
+        assertThat(riders.errors).singleElement().matches(receipt -> receipt.getNoRoom() && !receipt.getSoon());
+    }
+
+    @Test
     void aRegionMovesToAHostThatHasTheMap() {
         start(5);
         List<String> hosts = hostsOfFirstBox();

@@ -39,6 +39,7 @@ final class WatchLines {
     private static final byte[] VERSION = ascii(",\"version\":");
     private static final byte[] ACCEPTED = ascii(",\"accepted\":true}\n");
     private static final byte[] ERROR = ascii(",\"error\":");
+    private static final byte[] SOON = ascii(",\"noRoom\":true,\"soon\":true}\n");
     private static final byte[] NO_ROOM = ascii(",\"noRoom\":true}\n");
     private static final byte[] END = ascii("}\n");
     private static final byte[] PROGRESS = ascii("{\"progress\":");
@@ -207,7 +208,11 @@ final class WatchLines {
             heldBytes += held.bytes();
             output.next().add(lineStart).add(ACCEPTED);
         } else {
-            tellError(output, lineStart, receipt.getError(), receipt.getNoRoom());
+            tellError(
+                    output,
+                    lineStart,
+                    receipt.getError(),
+                    receipt.getSoon() ? SOON : receipt.getNoRoom() ? NO_ROOM : END);
         }
         takeUnanswerableSteps(output);
     }
@@ -216,7 +221,7 @@ final class WatchLines {
         HeldResult ended = numbered(receipt.getNumber());
         if (ended != null) {
             drop(ended.name);
-            tellError(output, ended.lineStart, receipt.getError(), false);
+            tellError(output, ended.lineStart, receipt.getError(), END);
         }
     }
 
@@ -227,7 +232,7 @@ final class WatchLines {
                 drop(dropped.name());
             } else if (step instanceof Failed failed) {
                 Line.Bad line = failed.line();
-                tellError(output, lineStart(line.query(), line.version()), line.error(), line.noRoom());
+                tellError(output, lineStart(line.query(), line.version()), line.error(), line.noRoom() ? NO_ROOM : END);
             }
         }
     }
@@ -327,8 +332,8 @@ final class WatchLines {
         return (version == null ? start : start.add(VERSION).whole(version)).toArray();
     }
 
-    private static void tellError(LineOutput output, byte[] lineStart, String error, boolean noRoom)
+    private static void tellError(LineOutput output, byte[] lineStart, String error, byte[] lineEnd)
             throws IOException {
-        output.next().add(lineStart).add(ERROR).quoted(error).add(noRoom ? NO_ROOM : END);
+        output.next().add(lineStart).add(ERROR).quoted(error).add(lineEnd);
     }
 }

@@ -21,6 +21,12 @@ public final class Atlas {
         return maps == null ? Optional.empty() : maps.apply(space).find(name);
     }
 
+    /** As in {@link MapPort#isComing}. */
+    public boolean isComing(int space, String name) {
+        IntFunction<MapPort> maps = bySpace;
+        return maps == null || maps.apply(space).isComing(name);
+    }
+
     /** As in {@link MapPort#standsFor}. */
     public boolean standsFor(int space, String name, long hash) {
         IntFunction<MapPort> maps = bySpace;

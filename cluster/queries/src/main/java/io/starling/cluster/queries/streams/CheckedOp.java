@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param road set if the request is by road
  * @param centre the id in its {@code of}, if it has one. The request's place then means nothing
  * @param lacksMap whether the error is only that the node does not have the watch's map yet
+ * @param mapIsComing whether it is also going to get it
  */
 record CheckedOp(
         WatchOp.OpCase kind,
@@ -36,6 +37,7 @@ record CheckedOp(
         String centre,
         String error,
         boolean lacksMap,
+        boolean mapIsComing,
         long arrivedNanos) {
 
     /** Runs on the subscriber's thread. */
@@ -51,6 +53,7 @@ record CheckedOp(
                     null,
                     "",
                     "",
+                    false,
                     false,
                     nowNanos);
         }
@@ -95,6 +98,10 @@ record CheckedOp(
                 Centres.idOf(watch.getQuery()),
                 error,
                 lacksMap,
+                lacksMap
+                        && atlas.isComing(
+                                space.number,
+                                watch.getQuery().getNearest().getRoad().getMap()),
                 nowNanos);
     }
 

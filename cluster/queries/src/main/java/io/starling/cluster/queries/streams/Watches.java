@@ -69,6 +69,7 @@ final class Watches {
             receipt.setNumber(query.number);
         }
         stream.outlet.add(receipt.setNoRoom(op.lacksMap() || (fault.isEmpty() && !error.isEmpty()))
+                .setSoon(op.mapIsComing())
                 .build());
     }
 
