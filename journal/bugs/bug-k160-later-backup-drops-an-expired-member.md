@@ -10,7 +10,8 @@
 Without that condition, each further backup would begin the visit again after its wait had run out here.
 
 The random histories had no reports that expire. With them they found the same mistake elsewhere: an expired member that a returning backup lacked, or had without a report, was kept and not named, since only present objects counted. Members now count wherever a restore asks whether callers see an object. The second case took 330 seeds.
+Seed 427 found that a present car passed for an expired earlier one with its id, version and place, and so stayed absent. It is now named.
 
 **Cost.** None outside restores.
 
-**Tests.** `RestoredBackupsTest.aLaterBackupBringsAMemberWhoseReportHasExpiredWithinItsWait`, which was expected to fail, `itGetsTheRestOfThatWaitOnce`, `suchAMemberIsNamedIfAReturningBackupLacksIt`, and `MovingFleetTest` with reports that expire.
+**Tests.** `RestoredBackupsTest.aLaterBackupBringsAMemberWhoseReportHasExpiredWithinItsWait`, which was expected to fail, `itGetsTheRestOfThatWaitOnce`, `suchAMemberIsNamedIfAReturningBackupLacksIt`, `theNextCarWithAnIdIsNamed…`, and `MovingFleetTest` with reports that expire.

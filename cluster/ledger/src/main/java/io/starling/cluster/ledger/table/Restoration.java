@@ -173,7 +173,10 @@ final class Restoration {
         } else if (!differences.count(standing)) {
             return false;
         }
-        boolean disputed = !expiriesAgree || !differences.areProved(moves || isStored());
+        // The next object with the id may have the same version and place.
+        boolean isPresent = stored.getPlaced() && RestoreEffects.expires(stored) > table.snapshot;
+        boolean hasItsReport = moves || (isStored() && table.isPresent(found) == isPresent);
+        boolean disputed = !expiriesAgree || !differences.areProved(hasItsReport);
         var labels = new LabelDraft(join.labels);
         labels.provenance.disputed = disputed;
         join.labels = labels.build();

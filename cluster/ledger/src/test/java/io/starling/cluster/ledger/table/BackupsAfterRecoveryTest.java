@@ -149,8 +149,8 @@ class BackupsAfterRecoveryTest {
         var depot = FenceOp.newBuilder();
         depot.getPutBuilder().setName("depot").setVersion(1).getCircleBuilder().setMeters(100);
         second.steps.rows.format = level;
-        second.take(List.of(depot.build()), List.of());
-        long put = second.now();
+        second.steps.take(second.steps.after(1).setLevel(level).build(), List.of(depot.build()), List.of());
+        long put = second.steps.rows.snapshot;
         second.steps.rows.format = Level.EIGHT;
         second.write();
         second.steps.reload();

@@ -320,6 +320,17 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void theNextCarWithAnIdIsNamedThoughAnExpiredOneHadItsVersionAndPlace() {
+        first.write(REPORT + "1 ttl_seconds:0.001");
+        second.restore(first.backup());
+        second.forget();
+        second.write(REPORT + 1);
+        first.write(release("ride").replace("'car'", "'van'"));
+
+        assertThat(first.restore(second.backup())).containsExactly("car");
+    }
+
+    @Test
     void aRepeatAfterAMoveBackLeavesTheFleetsWritesAlone() {
         first.write(REPORT + 1);
         second.restore(first.backup());
