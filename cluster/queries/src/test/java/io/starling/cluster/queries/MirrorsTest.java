@@ -60,6 +60,21 @@ final class MirrorsTest {
     }
 
     @Test
+    void norIsOneWhoseRidersHaveAScoutsWordForAllOtherBoxes() {
+        rig = Rig.withMirrors(1, OBJECTS, new MirrorLimits(RIDERS, 1 << 20));
+        rig.changesPerCut = 0;
+        tapInstalls();
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 10 * RIDERS; i++) {
+            subscriber.watch("q" + i % RIDERS, anywhere(), false, 0);
+            rig.world.runFor(millis(i < 20 ? 30 : 1));
+        }
+        await(subscriber::allFresh, 200);
+
+        assertThat(installs).allMatch(seen -> seen.install().nearest);
+    }
+
+    @Test
     void ridersLeaveForTheirOwnBoxOnceTheTagIsCommonAndComeBackWhenItIsScarce() {
         CheckingSubscriber subscriber = mirrored(true);
         subscriber.checksOneIn = 20;

@@ -49,14 +49,17 @@ final class Changeover {
     @Nullable
     Mirror choose(Plan plan, List<Twins> boxes) {
         Mirror mirror = mirrors.readyFor(plan);
-        if (mirror == null || !mirror.district.isGlobe()) {
-            mirrors.onPlacedWithout(plan.search, boxes.size());
-        }
         if (mirror == null || !suits(mirror, plan, boxes)) {
             return null;
         }
         mirror.usedNanos = env.nanos();
+        credit(plan, mirror, boxes.size());
         return mirror;
+    }
+
+    /** Such a plan needs so many parts. Those that a scout spares it are no reason for a mirror. */
+    void onParts(Plan plan, int parts) {
+        credit(plan, mirrors.readyFor(plan), parts);
     }
 
     /**
@@ -112,6 +115,12 @@ final class Changeover {
             for (; visits > 0; visits--) {
                 visit(mirror, mirror.guests.visitNext(), publisher);
             }
+        }
+    }
+
+    private void credit(Plan plan, @Nullable Mirror ready, int parts) {
+        if (ready == null || !ready.district.isGlobe()) {
+            mirrors.onPlacedWithout(plan.search, parts);
         }
     }
 

@@ -34,7 +34,7 @@ final class Mirrors implements Audience {
     /** Each is one more host for the streams of its guests to keep track of. */
     private static final int MOST = 16;
 
-    /** A key earns only while its queries reach more boxes than this on average, so a common tag is never tried. */
+    /** A key earns only while its queries need more boxes than this on average, so a common tag is never tried. */
     private static final int FEW_BOXES = 2;
 
     /** To follow this much costs as much as to start a part, at both ends together. */
@@ -105,7 +105,7 @@ final class Mirrors implements Audience {
         return best;
     }
 
-    /** A nearest query that no mirror of the globe can answer is being placed, and reaches so many boxes. */
+    /** A nearest query that no mirror of the globe can answer is being placed, and needs so many boxes. */
     void onPlacedWithout(Search search, int boxes) {
         for (int i = 0; i < search.keyHashes.length && boxes != FEW_BOXES && boxes > 0; i++) {
             double balance = credit.add(search.keyHashes[i], boxes - FEW_BOXES);

@@ -158,6 +158,7 @@ final class Placer {
             }
             leaveMirror(plan);
             boxes = relieve(plan, boxes);
+            changeover.onParts(plan, boxes.size());
         }
         if (boxes.isEmpty() || table.size() + boxes.size() > PartIds.SLOTS) {
             clear(plan, Plan.State.WAITING);
