@@ -103,6 +103,28 @@ final class MirrorsTest {
     }
 
     @Test
+    void aLargeMirrorIsFilledOnlyOnceItsRidersHavePaidForThat() {
+        rig = Rig.withMirrors(1, 4000, new MirrorLimits(0, 4 << 20));
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.checksOneIn = 100;
+        tapInstalls();
+        for (int i = 0; i < RIDERS; i++) {
+            subscriber.watch("q" + i, wanting("free", MIDDLE, 4), false, 0);
+        }
+        rig.world.runFor(millis(500));
+        assertThat(installs).anyMatch(seen -> !seen.install().nearest);
+        assertThat(rig.parts()).containsOnly(RIDERS);
+
+        for (int i = 0; i < 30 * RIDERS; i++) {
+            subscriber.watch("q" + i % RIDERS, wanting("free", MIDDLE - i / RIDERS % 2, 4), false, 0);
+            rig.world.runFor(millis(1));
+        }
+
+        await(() -> rig.parts().equals(ONLY_THE_SOURCE), 500);
+    }
+
+    @Test
     void aMirrorWhoseChangesCostMoreThanItSparesCloses() {
         CheckingSubscriber subscriber = mirrored(true);
         for (int i = 1; i < RIDERS; i++) {

@@ -21,7 +21,7 @@ final class Mirror {
     private static final int CHANGE_BYTES_PER_TURN = 256 << 10;
 
     /** A member takes about this many times more in the index than in a change. */
-    private static final int GROWTH = 3;
+    static final int GROWTH = 3;
 
     /** A shortage in a district comes and goes within seconds. Its guests' parts would cost about a start in each. */
     private static final int LAPS_OF_A_DISTRICT = 10;

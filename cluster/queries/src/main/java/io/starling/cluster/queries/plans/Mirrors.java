@@ -40,7 +40,7 @@ final class Mirrors implements Audience {
     /** To follow this much costs as much as to start a part, at both ends together. */
     private static final double BYTES_PER_PART = 512;
 
-    /** A mirror that closes leaves a debt of about ten times what it cost to fill. */
+    /** A mirror that closes is fined about ten times what it cost to fill. */
     private static final int BYTES_PER_OWED_PART = 128;
 
     /** Before it has earned anything, the mirror of a district may spend this share of the most bytes on changes. */
@@ -110,8 +110,7 @@ final class Mirrors implements Audience {
         for (int i = 0; i < search.keyHashes.length && boxes != FEW_BOXES && boxes > 0; i++) {
             double balance = credit.add(search.keyHashes[i], boxes - FEW_BOXES);
             if (boxes > FEW_BOXES && balance >= price() && mayOpen(search)) {
-                credit.add(search.keyHashes[i], -balance);
-                open(search.keys().get(i), District.GLOBE, balance);
+                open(search.keys().get(i), District.GLOBE, credit.takeEarnings(search.keyHashes[i]));
             }
         }
     }
@@ -141,7 +140,7 @@ final class Mirrors implements Audience {
         for (int i = 0; i < all.size(); i++) {
             Mirror mirror = all.get(i);
             mirror.source.noteExactBefore(Long.MAX_VALUE);
-            if (mirror.bytes() > limits.mostBytes() || mirror.lacksRoom()) {
+            if (mirror.bytes() > mostBytesOf(mirror) || mirror.lacksRoom()) {
                 close(mirror, "it is too large");
             }
             settled |= !mirror.isClosed() && mirror.turn(publisher.delivery);
@@ -227,6 +226,13 @@ final class Mirrors implements Audience {
                 + (long) limits.pricePerBox() * hosts.map().all().size();
     }
 
+    /** Nobody knows its size until it is filled. That may cost what its key has earned, which grows with each fine. */
+    private double mostBytesOf(Mirror mirror) {
+        return mirror.isReady() || !mirror.district.isGlobe()
+                ? limits.mostBytes()
+                : Math.min(limits.mostBytes(), Mirror.GROWTH * BYTES_PER_PART * mirror.balance);
+    }
+
     /** One is filled at a time, since it may make the next needless. */
     private boolean mayOpen(Search search) {
         return all.size() < MOST
@@ -269,7 +275,7 @@ final class Mirrors implements Audience {
                     why);
             long bytes = Math.min(mirror.bytes(), limits.mostBytes());
             if (mirror.district.isGlobe()) {
-                credit.add(mirror.key.hashCode(), -(double) bytes / BYTES_PER_OWED_PART);
+                credit.fine(mirror.key.hashCode(), (double) bytes / BYTES_PER_OWED_PART);
             } else {
                 widenings.owe(bytes / BYTES_PER_PART - mirror.gain);
             }
