@@ -227,10 +227,10 @@ final class Mirrors implements Audience {
     }
 
     /** Nobody knows its size until it is filled. That may cost what its key has earned, which grows with each fine. */
-    private double mostBytesOf(Mirror mirror) {
+    private long mostBytesOf(Mirror mirror) {
         return mirror.isReady() || !mirror.district.isGlobe()
                 ? limits.mostBytes()
-                : Math.min(limits.mostBytes(), Mirror.GROWTH * BYTES_PER_PART * mirror.balance);
+                : Math.min(limits.mostBytes(), (long) (Mirror.GROWTH * BYTES_PER_PART * mirror.balance));
     }
 
     /** One is filled at a time, since it may make the next needless. */
