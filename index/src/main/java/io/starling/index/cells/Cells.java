@@ -47,6 +47,7 @@ public final class Cells {
     private int[] parents = {};
     private @Nullable Grid[] grids = {};
     private Tiles[] tiles = {};
+    private double[] secondsAhead = {};
 
     private final List<Tiles> largeTiles = new ArrayList<>();
 
@@ -64,6 +65,7 @@ public final class Cells {
         Grid grid = new Grid(allocate(NO_PARENT), origin, frame, speedClass, seconds, selection);
         grids[grid.root / 4] = grid;
         tiles[grid.root / 4] = Tiles.NONE;
+        secondsAhead[grid.root / 4] = seconds;
         return grid;
     }
 
@@ -75,6 +77,11 @@ public final class Cells {
 
     public Grid gridAt(int root) {
         return Objects.requireNonNull(grids[root >>> 2]);
+    }
+
+    /** The {@link Grid#seconds} of that grid. Among thousands of grids, to read it there would miss the cache twice. */
+    public double secondsAt(int root) {
+        return secondsAhead[root >>> 2];
     }
 
     /** Returns where a path starts out in a grid, as an entry of its {@link Tiles}. It has no branch. */
@@ -253,6 +260,7 @@ public final class Cells {
             parents = Arrays.copyOf(parents, quad + quad / 2 + 2);
             grids = Arrays.copyOf(grids, parents.length);
             tiles = Arrays.copyOf(tiles, parents.length);
+            secondsAhead = Arrays.copyOf(secondsAhead, parents.length);
             links = Arrays.copyOf(links, 4 * parents.length);
             slots.growTo(links.length);
             covers.growTo(links.length);

@@ -107,6 +107,6 @@ public final class Grid {
             return frame.path(place);
         }
         track.lay(place, motion);
-        return frame.path(track.placeIn(this));
+        return frame.path(track.placeIn(frame, seconds));
     }
 }

@@ -94,10 +94,10 @@ public final class Track {
         return latE7;
     }
 
-    /** Returns the place under which a grid that looks ahead keeps the object. */
-    public long placeIn(Grid grid) {
-        follow(grid.seconds);
-        return grid.frame.clamp((long) lonE7, (long) latE7);
+    /** Returns the place under which a grid with this frame, which looks so far ahead, keeps the object. */
+    public long placeIn(GridFrame frame, double seconds) {
+        follow(seconds);
+        return frame.clamp((long) lonE7, (long) latE7);
     }
 
     private static double sin(int angleE7) {

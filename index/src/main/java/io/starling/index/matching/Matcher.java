@@ -27,6 +27,7 @@ public final class Matcher {
     private final Bits onlyFields;
     private final Cells cells;
     private final GridFrame frame;
+    private final GridFrame aheadFrame;
     private final GridRoutes routes;
     private final ChangeLog log;
     private final CoverScan scan;
@@ -53,6 +54,7 @@ public final class Matcher {
         this.onlyFields = onlyFields;
         log = fleet.log;
         frame = GridFrame.of(fleet.box);
+        aheadFrame = GridFrame.ahead(fleet.box);
         tracks = new Tracks(log);
         scan = new CoverScan(cells, fleet, onlyFields, tracks, nearestHits, areaHits, sieve, piles);
         present = new Visits(cells);
@@ -180,13 +182,16 @@ public final class Matcher {
         boolean from = (subject & FROM) != 0 && tracks.oldClass == GridRoutes.speedClass(route);
         boolean to = (subject & TO) != 0 && tracks.speedClass == GridRoutes.speedClass(route);
         if (from || to) {
-            Grid grid = cells.gridAt(GridRoutes.root(route));
-            grid.objects += (to ? 1 : 0) - (from ? 1 : 0);
+            int root = GridRoutes.root(route);
+            if (from != to) {
+                cells.gridAt(root).objects += to ? 1 : -1;
+            }
+            double seconds = cells.secondsAt(root);
             ahead.add(
                     subject & ~(from ? 0 : FROM) & ~(to ? 0 : TO),
-                    grid.root,
-                    grid.frame.path((from ? tracks.oldTrack : tracks.track).placeIn(grid)),
-                    grid.frame.path((to ? tracks.track : tracks.oldTrack).placeIn(grid)));
+                    root,
+                    aheadFrame.path((from ? tracks.oldTrack : tracks.track).placeIn(aheadFrame, seconds)),
+                    aheadFrame.path((to ? tracks.track : tracks.oldTrack).placeIn(aheadFrame, seconds)));
         }
     }
 }
