@@ -24,7 +24,8 @@ final class Turns {
     // Of the present batch.
     private final int[] batchRows = new int[BATCH];
     private final IntArrayList lines = new IntArrayList();
-    private int[] slots = {};
+    private final int[] choosyRows = new int[BATCH];
+    private final int[] slots = new int[BATCH];
 
     Turns(Settlement settlement, QueryGrids plans, Errands errands, NearestUpkeep nearest, AreaUpkeep areas) {
         this.settlement = settlement;
@@ -53,7 +54,8 @@ final class Turns {
 
     private void takeAreas(Hits hits, int from, int count, PartialSink sink) {
         Prefetch.at(rows.words, batchRows, count);
-        fetchUnusual(count, QueryRows.SIFTED, 0);
+        fetchUnsifted(count);
+        fetchFilters(count);
         for (int i = 0; i < count; i++) {
             long before = spentNanos();
             endTurn(batchRows[i], areas.follow(batchRows[i], hits.awake(from + i), hits), before, sink);
@@ -62,7 +64,7 @@ final class Turns {
 
     private void takeNearest(Hits hits, int from, int count, PartialSink sink) {
         fetchCandidates(count);
-        fetchUnusual(count, QueryRows.CHOOSY, QueryRows.CHOOSY);
+        fetchFilters(count);
         fetchExclusions(hits, from, count);
         if (table.byRoad > 0) {
             fetchCharts(hits, from, count);
@@ -101,24 +103,30 @@ final class Turns {
         Prefetch.at(words, lines.elements(), lines.size());
     }
 
-    /** With them come the ids of the first objects that will be looked up there. */
+    /** Only of queries whose first object is no candidate, and so may be looked up there. Those objects' ids come too. */
     private void fetchExclusions(Hits hits, int from, int count) {
-        long sum = 0;
-        lines.clear();
+        int found = 0;
         for (int i = 0; i < count; i++) {
-            if (rows.is(batchRows[i], QueryRows.CHOOSY)) {
-                sum += table.at(batchRows[i]).exclusionBytes();
-                int hit = hits.peek(hits.awake(from + i));
-                lines.add(hit == Hits.END ? 0 : settlement.fleet.log.slot(hits.change(hit)));
+            int hit = rows.is(batchRows[i], QueryRows.CHOOSY) ? hits.peek(hits.awake(from + i)) : Hits.END;
+            if (hit != Hits.END) {
+                choosyRows[found] = batchRows[i];
+                slots[found] = settlement.fleet.log.slot(hits.change(hit));
+                found += table.ranking.find(batchRows[i], slots[found]) >>> 31;
             }
         }
+        long sum = 0;
+        for (int i = 0; i < found; i++) {
+            sum += table.at(choosyRows[i]).ticket;
+        }
+        for (int i = 0; i < found; i++) {
+            sum += table.at(choosyRows[i]).exclusionBytes();
+        }
         Prefetch.keep(sum);
-        settlement.fleet.ids.fetch(lines.elements(), lines.size());
+        settlement.fleet.ids.fetch(slots, found);
     }
 
     /** With them come the snaps of the first objects that will be measured. Only in short loops do the misses overlap. */
     private void fetchCharts(Hits hits, int from, int count) {
-        slots = slots.length < count ? new int[BATCH] : slots;
         lines.clear();
         for (int i = 0; i < count; i++) {
             int hit = hits.peek(hits.awake(from + i));
@@ -130,12 +138,17 @@ final class Turns {
         table.charts.fetch(lines.elements(), slots, lines.size());
     }
 
-    /** Fetches the queries whose flag has this value, and the filters that will be asked. Each pass follows one reference. */
-    private void fetchUnusual(int count, int flag, int value) {
+    private void fetchUnsifted(int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += rows.flags(batchRows[i], flag) == value ? table.at(batchRows[i]).ticket : 0;
+            sum += rows.is(batchRows[i], QueryRows.SIFTED) ? 0 : table.at(batchRows[i]).ticket;
         }
+        Prefetch.keep(sum);
+    }
+
+    /** Fetches those that will be asked. Each pass follows one reference. */
+    private void fetchFilters(int count) {
+        long sum = 0;
         if (plans.areInexact() && table.filters.areMany()) {
             for (int i = 0; i < count; i++) {
                 sum += table.filter(batchRows[i]).hash;
