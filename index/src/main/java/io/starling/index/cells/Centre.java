@@ -14,6 +14,8 @@ import io.starling.model.geo.Trig;
  */
 public final class Centre {
     private static final double SQUARED_DIAMETER = 4 * RADIUS_METERS * RADIUS_METERS;
+    private static final double SQUARED_UNIT = METERS_PER_E7 * METERS_PER_E7;
+    private static final double SINE_SHORTFALL = SQUARED_UNIT * RADIANS_PER_E7 * RADIANS_PER_E7 / 12;
 
     /** Within this many radians, about 20 km, short series are right to a part in a billion. */
     private static final double NEAR = 0.003;
@@ -24,7 +26,12 @@ public final class Centre {
     private int lonE7;
     private int latE7;
     private double cosLat;
-    private double sinLat;
+    private double nearE7;
+
+    // The series of the product of its latitude's cosine and that of one nearby.
+    private double cosines0;
+    private double cosines1;
+    private double cosines2;
 
     // The window that was last opened.
     private long lonReachE7;
@@ -45,7 +52,10 @@ public final class Centre {
         lonE7 = toLonE7;
         latE7 = toLatE7;
         cosLat = toCosLat;
-        sinLat = Math.copySign(Math.sqrt(Math.max(0, 1 - toCosLat * toCosLat)), toLatE7);
+        nearE7 = NEAR / RADIANS_PER_E7 * cosLat;
+        cosines0 = cosLat * cosLat;
+        cosines1 = RADIANS_PER_E7 * cosLat * Math.copySign(Math.sqrt(Math.max(0, 1 - cosines0)), toLatE7);
+        cosines2 = RADIANS_PER_E7 * RADIANS_PER_E7 / 2 * cosines0;
     }
 
     public int lonE7() {
@@ -102,17 +112,20 @@ public final class Centre {
         return (int) (columns * rows);
     }
 
-    /** The haversine formula, with the second cosine taken at the given latitude. */
+    /** The haversine formula, with the second cosine taken at the given latitude. It is short enough to be inlined. */
     private double squaredChord(double lonGapE7, double latGapE7, double atLatE7) {
-        double x = lonGapE7 * RADIANS_PER_E7;
-        double y = latGapE7 * RADIANS_PER_E7;
-        double rise = (atLatE7 - latE7) * RADIANS_PER_E7;
-        if (Math.abs(x) + Math.abs(y) + Math.abs(rise) < NEAR * cosLat) {
-            double cosines = cosLat * (cosLat - rise * (sinLat + 0.5 * rise * cosLat));
-            double xx = x * x;
-            double yy = y * y;
-            return SQUARED_DIAMETER / 4 * (yy * (1 - yy * (1.0 / 12)) + cosines * xx * (1 - xx * (1.0 / 12)));
-        }
+        double riseE7 = atLatE7 - latE7;
+        return Math.abs(lonGapE7) + Math.abs(latGapE7) + Math.abs(riseE7) < nearE7
+                ? nearSquaredChord(lonGapE7 * lonGapE7, latGapE7 * latGapE7, riseE7)
+                : farSquaredChord(lonGapE7, latGapE7, atLatE7);
+    }
+
+    private double nearSquaredChord(double xx, double yy, double riseE7) {
+        double cosines = cosines0 - riseE7 * (cosines1 + riseE7 * cosines2);
+        return yy * (SQUARED_UNIT - yy * SINE_SHORTFALL) + cosines * xx * (SQUARED_UNIT - xx * SINE_SHORTFALL);
+    }
+
+    private double farSquaredChord(double lonGapE7, double latGapE7, double atLatE7) {
         double halfLon = Trig.sin(lonGapE7 / 2);
         double halfLat = Trig.sin(latGapE7 / 2);
         return SQUARED_DIAMETER * (halfLat * halfLat + cosLat * Trig.cos(atLatE7) * halfLon * halfLon);

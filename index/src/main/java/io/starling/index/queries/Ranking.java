@@ -243,7 +243,7 @@ final class Ranking implements ChangeWriter.Ruler {
 
     /** For a search: makes the object a candidate, if it is among as many as are wanted. */
     void offer(int row, int slot, double meters, int wanted) {
-        int rank = rankFor(row, slot, meters);
+        int rank = comesLast(row, meters) ? size(row) : rankFor(row, slot, meters);
         if (rank != NONE) {
             insert(row, rank, slot, meters);
             if (size(row) >= wanted) {
@@ -256,6 +256,14 @@ final class Ranking implements ChangeWriter.Ruler {
     void trim(int row, int size) {
         rows.words[row + K_AND_SIZE] = Packed.of(k(row), size);
         setGuard(row, Float.intBitsToFloat(Packed.high(rows.words[end(row) - 1])));
+    }
+
+    /** Whether it would be a candidate behind all the others. Most are, since a search offers them by a rough distance. */
+    private boolean comesLast(int row, double meters) {
+        return size(row) > 0
+                && Float.floatToRawIntBits((float) meters) > Packed.high(rows.words[end(row) - 1])
+                && (float) meters < guard(row)
+                && meters <= limitMeters(row);
     }
 
     /** If not, the place is too far for a candidate by the great circle. */
