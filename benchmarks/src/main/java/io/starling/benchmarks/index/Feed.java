@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /** Gives each report that is due to the region of its place, as the ledger's feed would. Marks are left out. */
 final class Feed {
-    private static final int SAMPLED_ONE_IN = 50;
+    /** A prime, since neighbouring objects take turns at kinds of route. */
+    private static final int SAMPLED_ONE_IN = 53;
 
     /** The bench uses the time at which it starts. */
     private static final long EPOCH = 1_799_000_000_000L;
