@@ -12,6 +12,9 @@ public final class Overload {
     /** A backlog that shrinks fast enough to be gone so long after its peak is kept. To make refusals good takes as long. */
     private static final long LONGEST_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** So is one that never was this long, since a quarter of the receiver's time would work it off as soon. */
+    private static final long SHORT_BACKLOG_NANOS = LONGEST_DRAIN_NANOS / 4;
+
     /** A queue that is kept short runs empty now and then, which does not end the overload. */
     private static final long LONGEST_LULL_NANOS = LONGEST_BACKLOG_NANOS / 4;
 
@@ -40,7 +43,8 @@ public final class Overload {
         }
         backlogged = waitNanos > usualWaitNanos / 2;
         double dueNanos = peakWaitNanos * (1 - (double) (nowNanos - peakNanos) / LONGEST_DRAIN_NANOS);
-        drains = !hasLasted && waitNanos < peakWaitNanos && waitNanos - usualWaitNanos < (long) dueNanos;
+        boolean shrinks = waitNanos < peakWaitNanos && waitNanos - usualWaitNanos < (long) dueNanos;
+        drains = !hasLasted && (shrinks || peakWaitNanos < SHORT_BACKLOG_NANOS);
     }
 
     public boolean lasts(long nowNanos) {

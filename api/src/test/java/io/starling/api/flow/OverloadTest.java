@@ -25,6 +25,17 @@ class OverloadTest {
         assertThat(firstGivesUpAt(after -> 1000 + after / 2 - after % 200)).isBetween(2000, 2200);
     }
 
+    @Test
+    void aShortOneIsKeptUntilItGrows() {
+        var overload = new Overload(150 * MILLI);
+        for (int now = 0; now < 5000; now += 10) {
+            overload.onWait(Math.min(now, 500) * MILLI, now * MILLI);
+            assertThat(overload.lasts(now * MILLI)).isFalse();
+        }
+        overload.onWait(800 * MILLI, 5300 * MILLI);
+        assertThat(overload.lasts(5300 * MILLI)).isTrue();
+    }
+
     /** In milliseconds from the start of the stall, or -1. */
     private static int firstGivesUpAt(IntUnaryOperator waitAfterStall) {
         var overload = new Overload(150 * MILLI);
