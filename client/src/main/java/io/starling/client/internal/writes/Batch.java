@@ -46,6 +46,9 @@ public final class Batch {
     /** Whether the writes that wait for it might find room even so. */
     boolean laterMayFit;
 
+    /** Whether an overload would have given its writes up, but for what they carry. */
+    boolean spared;
+
     /** Writes that follow each other in one submission. */
     static final class Run {
         final Submission submission;

@@ -128,7 +128,7 @@ final class DroppedWrites {
             makeRoom();
         }
         if (handover != null) {
-            handover.parts.add(new Handover.Part(key, seq));
+            handover.addPart(key, seq);
         }
         int at = find(key);
         boolean older = isMissing(droppedIn(at)) && seq <= entries[at + SEQ];
@@ -175,8 +175,9 @@ final class DroppedWrites {
         } else if (offered.writes.isEmpty() && !overtaken.writes.isEmpty()) {
             offered = overtaken;
             overtaken = new Handover();
-        } else if (offered.writes.isEmpty() && !unsent.writes.isEmpty()) {
-            offered = unsent;
+        } else if (offered.writes.isEmpty() && missing <= unsent.parts.size()) {
+            // While more are missing, results are stale anyway, and the next reports make most good without a node.
+            offered = unsent.only(part -> isMissingUpTo(find(part.key()), part.seq()));
             unsent = new Handover();
         }
         return offered.writes.isEmpty() ? Optional.empty() : Optional.of(offered);
@@ -221,7 +222,7 @@ final class DroppedWrites {
                     .clearFields()
                     .build();
             overtaken.add(write, startNanos + (droppedIn(at) - PERIODS) * PERIOD_NANOS - 1);
-            overtaken.parts.add(new Handover.Part(entries[at], write.getSeq()));
+            overtaken.addPart(entries[at], write.getSeq());
         });
     }
 

@@ -36,6 +36,7 @@ public final class Submission {
     Prepacked prepacked;
 
     private long @Nullable [] namedNanos;
+    private @Nullable BitSet spared;
 
     /** It reads the page until {@link #release}. */
     public Submission(WritePage page, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
@@ -65,6 +66,12 @@ public final class Submission {
     void onNamed(int index, long sentNanos) {
         namedNanos = namedNanos == null ? new long[size] : namedNanos;
         namedNanos[index] = Math.max(namedNanos[index], sentNanos);
+    }
+
+    /** The writes that {@link Sparing} has kept. */
+    BitSet spared() {
+        spared = spared == null ? new BitSet() : spared;
+        return spared;
     }
 
     Sheet sheet() {

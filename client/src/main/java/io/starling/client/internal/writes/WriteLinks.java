@@ -205,6 +205,16 @@ final class WriteLinks {
         return Math.min(usualNanos, creditNanos / 2);
     }
 
+    /** How many writes the gateways answer within their credit. */
+    long windows() {
+        return links.stream().mapToLong(link -> link.window.size()).sum();
+    }
+
+    /** How many more they have given credit for. */
+    long room() {
+        return links.stream().mapToLong(link -> Math.max(0, link.window.room())).sum();
+    }
+
     /** Whether next to nothing is on its way to any gateway. */
     boolean areIdle() {
         return links.stream().mapToLong(link -> link.unansweredBytes).sum() < LARGE_BYTES;
@@ -277,9 +287,18 @@ final class WriteLinks {
     void name(Supplier<Optional<Names.Offer>> due) {
         long now = loop.now();
         List<WriteLink> able = offerable(link -> link.offers.isEmpty() && link.hasRoom(), now);
-        if (!able.isEmpty()) {
+        if (!able.isEmpty() && !areAllBehind(null, now)) {
             due.get().ifPresent(offer -> able.get(++offersMade % able.size()).name(offer, now));
         }
+    }
+
+    /** Whether gateways other than this one answer, and all of those are behind. Then nothing that is sent twice keeps a result fresh. */
+    private boolean areAllBehind(@Nullable WriteLink besides, long now) {
+        List<WriteLink> others = links.stream()
+                .filter(link -> link != besides && link.isLive(now))
+                .toList();
+        return !others.isEmpty()
+                && probation.trusted(others, link -> link.gateway).stream().allMatch(link -> link.isBehind(now));
     }
 
     private List<WriteLink> offerable(Predicate<WriteLink> isAble, long now) {
@@ -420,6 +439,7 @@ final class WriteLinks {
         private long leastRoundTripNanos = Long.MAX_VALUE;
         private long toldHeldNanos;
         private long settledNanos;
+        private long tookNanos;
         private long newestNumber;
         private long unansweredBytes;
         private boolean toldHolding;
@@ -480,6 +500,12 @@ final class WriteLinks {
             return creditNanos > 0
                     && !unanswered.isEmpty()
                     && (!hasCredit() || now - unansweredSinceNanos() - creditNanos / 4 > leastRoundTripNanos);
+        }
+
+        /** Whether its answers take longer than an election. The last one counts for as long as it took. */
+        boolean isBehind(long now) {
+            long lateNanos = Math.max(now - unansweredSinceNanos(), now - settledNanos < tookNanos ? tookNanos : 0);
+            return lateNanos - ALONE_NANOS > leastRoundTripNanos;
         }
 
         long unansweredSinceNanos() {
@@ -591,7 +617,7 @@ final class WriteLinks {
                     return; // Where all are slow, they differ by more.
                 }
                 boolean overdue = lagNanos >= Front.LOST_NANOS || hasWaitedAlone(request);
-                if (!overdue && lagNanos < Front.LATE_NANOS) {
+                if ((!overdue && lagNanos < Front.LATE_NANOS) || (isLive(now) && areAllBehind(this, now))) {
                     return;
                 }
                 probation.impose(gateway);
@@ -710,7 +736,8 @@ final class WriteLinks {
                 }
             } else {
                 window.onAnswered(request.ticket, creditNanos + leastRoundTripNanos + loop.lateNanos(), now);
-                usualNanos = done.lagNanos(request.number) == 0 ? now - request.sentNanos : usualNanos;
+                tookNanos = now - request.sentNanos;
+                usualNanos = done.lagNanos(request.number) == 0 ? tookNanos : usualNanos;
                 settledNanos = now;
             }
         }

@@ -39,6 +39,9 @@ public final class Writer implements WriteLinks.Listener {
     /** Busy callers must not keep the loop from its replies, or all gateways would seem silent. */
     private static final int WRITES_PER_TURN = 16_384;
 
+    /** To give a write up takes far less than to send it. */
+    private static final int SHED_PER_TURN = 8 * WRITES_PER_TURN;
+
     /** A gateway asks for a wait this long when the cause will not pass by itself. */
     private static final int LASTING_REFUSAL_MS = 1_000;
 
@@ -57,6 +60,11 @@ public final class Writer implements WriteLinks.Listener {
 
     private static final String IN_DOUBT =
             "An earlier mark on this object has no outcome yet, and might apply after this write";
+
+    /** Takes a write that goes on waiting. */
+    private interface Keeper {
+        void keep(Submission submission, int index, long countsFromNanos);
+    }
 
     private final Loop loop;
     private final WriteLinks links;
@@ -90,6 +98,7 @@ public final class Writer implements WriteLinks.Listener {
     private int blocking;
 
     private final Overload overload = new Overload(USUAL_WAIT_NANOS);
+    private final Sparing sparing;
     private final DroppedWrites dropped;
     private final Names names = new Names();
     private final OwnWrites own;
@@ -104,6 +113,11 @@ public final class Writer implements WriteLinks.Listener {
 
     /** When a reply last settled a write. */
     private long progressNanos;
+
+    /** About how many writes the inbox held at the last look, and whether some had to stay there. */
+    private long inboxBacklog;
+
+    private boolean leftInInbox;
 
     private boolean behindInbox;
     private boolean ticking;
@@ -122,6 +136,7 @@ public final class Writer implements WriteLinks.Listener {
         this.stopsAtFailure = settings.stopsAtFailure;
         this.maxBytes = settings.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
+        this.sparing = new Sparing(links::windows);
         this.dropped = new DroppedWrites(maxBytes, loop.now());
         this.own = new OwnWrites(loop, settings.ownCause(), live ? this::oldestCallNanos : () -> Batch.NEVER);
     }
@@ -255,20 +270,23 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private void takeIn() {
-        inboxWrites.set(0);
+        inboxBacklog += inboxWrites.getAndSet(0);
         if (!ticking && !closed) {
             ticking = true;
             loop.startTicking(Loop.TICK_NANOS, this::tick);
             links.tick();
         }
-        int left = closed ? Integer.MAX_VALUE : behindInbox ? 0 : WRITES_PER_TURN;
-        for (int count = inbox.size(); count > 0 && left > 0; count--) {
-            Submission submission = inbox.element();
-            own.onCall(live ? submission.submittedNanos : Batch.NEVER);
-            inbox.remove();
-            heldUp.remove(submission);
+        long now = loop.now();
+        long left = closed ? Long.MAX_VALUE : behindInbox ? 0 : WRITES_PER_TURN;
+        boolean sheds = !closed && !stopsAtFailure && overload.lasts(now);
+        if (sheds && left > 0) {
+            // What cannot be sent stays in the inbox, where it costs least to give up.
+            left = ready.isEmpty() ? Math.min(left, 1 + links.room()) : 0;
+            shedInbox(left, now);
+        }
+        while (left > 0 && !inbox.isEmpty()) {
+            Submission submission = nextCall();
             left -= submission.size();
-            names.onWrites(submission.size());
             if (submission.prepacked != null) {
                 seal();
             }
@@ -277,17 +295,45 @@ public final class Writer implements WriteLinks.Listener {
                 seal();
             }
         }
-        if (left <= 0 && !behindInbox && !inbox.isEmpty()) {
+        seal();
+        onRoom();
+        leftInInbox = left <= 0 && !inbox.isEmpty();
+        if (leftInInbox && !behindInbox && (!sheds || ready.isEmpty())) {
             behindInbox = true;
             loop.schedule(1, () -> {
                 behindInbox = false;
                 takeIn();
             });
         }
-        seal();
-        onRoom();
         if (!closed && !links.isHolding() && (blocking > 0 || !ready.isEmpty())) {
             tellMissing(loop.now());
+        }
+    }
+
+    private Submission nextCall() {
+        Submission submission = inbox.element();
+        own.onCall(live ? submission.submittedNanos : Batch.NEVER);
+        inbox.remove();
+        heldUp.remove(submission);
+        inboxBacklog -= submission.size();
+        names.onWrites(submission.size());
+        return submission;
+    }
+
+    /** Gives up overdue calls, but leaves so many writes. */
+    private void shedInbox(long wanted, long now) {
+        long kept = Math.max(wanted, inboxBacklog - SHED_PER_TURN);
+        var unsent = new Batch(0);
+        WriteDetail cause = error(OVERLOADED);
+        for (Submission call = inbox.peek();
+                call != null
+                        && inboxBacklog > kept
+                        && inboxBacklog - call.size() >= wanted
+                        && now - call.submittedNanos >= Math.max(retryNanos, USUAL_WAIT_NANOS)
+                        && call.garbled.isEmpty()
+                        && call.start(call.size()) <= Batch.MAX_BYTES;
+                call = inbox.peek()) {
+            shed(unsent, nextCall(), 0, call.size(), cause, call.submittedNanos, now, this::admitOne);
         }
     }
 
@@ -374,6 +420,10 @@ public final class Writer implements WriteLinks.Listener {
         }
         links.tick();
         long now = loop.now();
+        sparing.onTick();
+        if (leftInInbox && !behindInbox) {
+            takeIn();
+        }
         onRoom();
         List<Batch> overdue = new ArrayList<>();
         ready.forEach(this::excuseWait);
@@ -398,7 +448,9 @@ public final class Writer implements WriteLinks.Listener {
         long heldNanos = live ? Math.max(sentWaitNanos, ready.isEmpty() ? 0 : heldNanos(ready.element(), now)) : 0;
         boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
-        overload.onWait(heldNanos, now);
+        // It is an overload too if this thread cannot keep up with the callers.
+        long inboxNanos = live && leftInInbox && !stopsAtFailure ? now - calledNanos(inbox.peek()) : 0;
+        overload.onWait(Math.max(heldNanos, inboxNanos), now);
         long droppedNanos = dropped.ageNanos(now);
         long triedNanos = live ? Math.min(oldestTriedNanos(now), dropped.triedNanos()) : Batch.NEVER;
         triedNanos = triedNanos > now ? Batch.NEVER : triedNanos;
@@ -430,6 +482,7 @@ public final class Writer implements WriteLinks.Listener {
 
     /** Results need the snapshot at which a batch was settled, unless the cluster knew what they lacked until then. */
     private void onSettled(Batch batch, long snapshot, long now) {
+        sparing.onAnswered(batch.size());
         own.onSettled(Math.min(batch.findsNoRoom ? now : names.triedNanos(batch, now), dropped.triedNanos()), snapshot);
     }
 
@@ -471,7 +524,7 @@ public final class Writer implements WriteLinks.Listener {
 
     /** A wait in overload is an attempt, which the gateway would have refused. */
     private boolean isOverdue(Batch batch, long sinceNanos, long now) {
-        boolean tried = batch.failures > 0 || overload.givesUp(heldNanos(sinceNanos, now), now);
+        boolean tried = batch.failures > 0 || (!batch.spared && overload.givesUp(heldNanos(sinceNanos, now), now));
         return now - sinceNanos >= (tried ? retryNanos : firstAttemptNanos);
     }
 
@@ -620,15 +673,18 @@ public final class Writer implements WriteLinks.Listener {
         rest.laterMayFit = batch.laterMayFit;
         WriteDetail cause = error(reason);
         long triedNanos = batch.triedNanos(loop.now());
+        boolean allOverdue = true;
         for (Batch.Run run : batch.runs) {
             if (isOverdue(batch, batch.sinceNanos(run.submission), now)) {
-                drop(batch, run.submission, run.from, run.to, cause, triedNanos, now);
+                shed(batch, run.submission, run.from, run.to, cause, triedNanos, now, rest::takeOver);
             } else {
+                allOverdue = false;
                 for (int index = run.from; index < run.to; index++) {
                     rest.takeOver(run.submission, index, triedNanos);
                 }
             }
         }
+        rest.spared = allOverdue || batch.spared;
         conclude(batch, rest);
     }
 
@@ -654,10 +710,37 @@ public final class Writer implements WriteLinks.Listener {
         WriteDetail cause = !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(OVERLOADED) : null;
         for (Batch.Run run : waiting.runs) {
             if (cause != null && isOverdue(waiting, run.submission.submittedNanos + links.answerNanos(), now)) {
-                drop(waiting, run.submission, run.from, run.to, cause, triedNanos, now);
+                shed(waiting, run.submission, run.from, run.to, cause, triedNanos, now, this::admitOne);
             } else {
                 admit(run.submission, run.from, run.to, triedNanos);
             }
+        }
+    }
+
+    /** Gives up overdue writes, but for those that are spared. */
+    private void shed(
+            Batch batch,
+            Submission submission,
+            int from,
+            int to,
+            WriteDetail cause,
+            long triedNanos,
+            long now,
+            Keeper keeper) {
+        boolean maySpare =
+                batch.failures == 0 && !stopsAtFailure && now - submission.submittedNanos < firstAttemptNanos;
+        int start = from;
+        for (int index = from; index < to && maySpare; index++) {
+            if (sparing.spares(submission, index, now)) {
+                if (start < index) {
+                    drop(batch, submission, start, index, cause, triedNanos, now);
+                }
+                keeper.keep(submission, index, triedNanos);
+                start = index + 1;
+            }
+        }
+        if (start < to) {
+            drop(batch, submission, start, to, cause, triedNanos, now);
         }
     }
 

@@ -89,6 +89,20 @@ class DroppedWritesTest {
         assertThat(dropped.ageNanos(0)).isZero();
     }
 
+    @Test
+    void aNodeGetsUnsentWritesOnlyOnceTheyAreAllThatIsMissing() {
+        var roomy = new DroppedWrites(64 << 20, 0);
+        roomy.add(writes(Kind.TAGS, 200_000, 5), 0, 200_000, false, 0, 0);
+        assertThat(roomy.toHandOver()).isEmpty();
+
+        roomy.onSettled(writes(Kind.TAGS, 200_000, 6), 3, 200_000);
+
+        assertThat(roomy.toHandOver())
+                .hasValueSatisfying(some -> assertThat(some.writes).hasSize(3));
+        roomy.toHandOver().ifPresent(roomy::onHandedOver);
+        assertThat(roomy.ageNanos(0)).isZero();
+    }
+
     private void drop(Submission writes, long nowNanos) {
         dropped.add(writes, 0, writes.size(), false, nowNanos, nowNanos);
     }
