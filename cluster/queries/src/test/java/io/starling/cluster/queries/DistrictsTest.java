@@ -97,6 +97,22 @@ final class DistrictsTest {
         assertThat(subscriber.progressesWithStaleness).isZero();
     }
 
+    /** So the common tag that they share would be copied for nothing. */
+    @Test
+    void ridersWhoseFiltersAllDifferOpenNone() {
+        CheckingSubscriber subscriber = riders(true);
+        for (int i = 0; i < RIDERS; i++) {
+            Query.Builder query = rider().toBuilder();
+            query.getFilterBuilder().addNone("fleet-" + i);
+            subscriber.watch("q" + i, query.build(), false, 0);
+        }
+        await(subscriber::allFresh, 500);
+
+        fade();
+
+        assertThat(installs).allMatch(seen -> seen.install().nearest);
+    }
+
     @Test
     void itsPartsAndItsMemoryComeBackWhenItsRidersHaveGone() {
         long unusedBytes = rig.world.node(Rig.GATEWAY).room().usedBytes();

@@ -26,6 +26,7 @@ final class MirrorSource extends Plan {
     private final ArrayDeque<Step> steps = new ArrayDeque<>();
     private long queuedBytes;
     private long exactThrough;
+    private long firstBytes;
     private long spentBytes;
 
     MirrorSource(Audience audience, int number, Query area, PartSnapshots snapshots, long floor) {
@@ -43,6 +44,11 @@ final class MirrorSource extends Plan {
 
     long queuedBytes() {
         return queuedBytes;
+    }
+
+    /** The length of its first result so far. */
+    long firstBytes() {
+        return firstBytes;
     }
 
     /** The length of its changes since the last call. Its first result is not counted, since a mirror's price pays for that. */
@@ -76,6 +82,7 @@ final class MirrorSource extends Plan {
 
     void onChange(long snapshot, byte[] change, int offset, int length) {
         noteExactBefore(snapshot);
+        firstBytes += exactThrough == 0 ? length : 0;
         spentBytes += exactThrough == 0 ? 0 : length;
         if (length > 0) {
             add(new Step(snapshot, Arrays.copyOfRange(change, offset, offset + length)));

@@ -49,8 +49,8 @@ final class Mirrors implements Audience {
     private static final int HEAP_PARTS = 16;
     private static final long FIRST_BYTES_PER_SECOND = 32 << 20;
 
-    /** A district is of use only if it is filled before its hosts are late, so all its pieces are asked for at once. */
-    private static final long HASTY_BYTES_PER_SECOND = 1 << 30;
+    /** A district is of use only if it is filled before its hosts are late. At this pace, all its parts start at once. */
+    private static final int FILLS_PER_SECOND = 32;
 
     private static final long FADING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -123,7 +123,11 @@ final class Mirrors implements Audience {
 
     /** A nearest query with parts has been given a wider reach. */
     void onWidened(Plan plan) {
-        if (!plan.urgent || plan.once || plan.search.keyHashes.length == 0 || hasOneAround(plan)) {
+        if (!plan.urgent
+                || plan.once
+                || plan.scout != null
+                || plan.search.keyHashes.length == 0
+                || hasOneAround(plan)) {
             return;
         }
         Widenings.Shortage shortage = widenings.add(plan, env.nanos());
@@ -218,7 +222,7 @@ final class Mirrors implements Audience {
     public long firstBytesPerSecond() {
         return all.isEmpty() || all.get(all.size() - 1).district.isGlobe()
                 ? FIRST_BYTES_PER_SECOND
-                : HASTY_BYTES_PER_SECOND;
+                : Math.max(FIRST_BYTES_PER_SECOND, FILLS_PER_SECOND * limits.mostBytes());
     }
 
     private long price() {
@@ -273,11 +277,12 @@ final class Mirrors implements Audience {
                     mirror.index.objects(),
                     mirror.guests.size(),
                     why);
-            long bytes = Math.min(mirror.bytes(), limits.mostBytes());
             if (mirror.district.isGlobe()) {
+                long bytes = Math.min(mirror.bytes(), limits.mostBytes());
                 credit.fine(mirror.key.hashCode(), (double) bytes / BYTES_PER_OWED_PART);
             } else {
-                widenings.owe(bytes / BYTES_PER_PART - mirror.gain);
+                double bytesPerPart = mirror.isReady() ? BYTES_PER_PART : BYTES_PER_OWED_PART;
+                widenings.owe(mirror.source.firstBytes() / bytesPerPart - mirror.gain);
             }
             mirror.close();
         }

@@ -37,6 +37,9 @@ final class Widenings {
     /** It looks this often while all that it keeps are replaced. */
     private static final int LOOKS = 4;
 
+    /** At least one in so many must have the key. */
+    private static final int MOST_FILTERS = 4;
+
     /** So many are tried as the middle of the others. */
     private static final int MIDDLES = 8;
 
@@ -102,22 +105,30 @@ final class Widenings {
         }
     }
 
-    /** Takes the narrowest of the search's keys that at least half of them have. */
+    /** It tries only the search's whole filter. A query with a narrower one may come, but cannot tell how many objects pass. */
     private @Nullable Shortage shortageOf(Search search) {
-        for (int i = search.keyHashes.length - 1; i >= 0; i--) {
-            int hash = search.keyHashes[i];
-            List<Widening> sharing = last.stream()
-                    .filter(each -> Arrays.stream(each.search.keyHashes).anyMatch(other -> other == hash))
-                    .toList();
-            if (2 * sharing.size() >= last.size()) {
-                List<Widening> crowd = crowdAmong(sharing);
-                District district = around(crowd);
-                double squares = Math.pow(district.meters() / quantile(crowd, 2, Widenings::spacingMeters), 2);
-                boolean fits = OBJECTS_PER_SQUARE * squares * IndexBytes.OBJECT <= limits.mostBytes();
-                return fits && !district.isGlobe() ? new Shortage(search.keys().get(i), district) : null;
-            }
+        int hash = wholeKeyHash(search);
+        List<Widening> sharing = last.stream()
+                .filter(each -> Arrays.stream(each.search.keyHashes).anyMatch(other -> other == hash))
+                .toList();
+        if (MOST_FILTERS * sharing.size() < last.size()) {
+            return null;
         }
-        return null;
+        List<Widening> crowd = crowdAmong(sharing);
+        List<Widening> alike =
+                crowd.stream().filter(each -> wholeKeyHash(each.search) == hash).toList();
+        District district = around(crowd);
+        if (alike.isEmpty() || district.isGlobe()) {
+            return null;
+        }
+        double squares = Math.pow(district.meters() / quantile(alike, 2, Widenings::spacingMeters), 2);
+        return OBJECTS_PER_SQUARE * squares * IndexBytes.OBJECT <= limits.mostBytes()
+                ? new Shortage(search.keys().get(search.keyHashes.length - 1), district)
+                : null;
+    }
+
+    private static int wholeKeyHash(Search search) {
+        return search.keyHashes[search.keyHashes.length - 1];
     }
 
     /** Leaves out those that lie far from the densest of them. */
