@@ -10,4 +10,6 @@
 
 **Cost.** Two or three bytes for each answer, and a search of the spots from 150 ms after a failure in place of 430 ms. An answer does not wait for lists that are not yet due. So on a way of over 70 ms, a young failure elsewhere in the space can make it stale: that befell four of six such answers. Against nodes of 0.8.0 the gap stays.
 
+Idle gateways tell the leader seldom, so less can be proved there. On three nodes, `missing_ms` was about 45 (at most 92) with a query every 20 ms, and about 190 (at most 303) with one every 600 ms. So a caller who is over 200 ms from an idle cluster now gets some stale answers. Beside a stream of reports, all nine answers that took 330 ms stayed fresh.
+
 **Tests.** `SlowAnswerTest.orHasTurnedLateOnTheWay`, which was expected to fail, `butNotIfTheWriteCouldNotChangeIt`, `GuessTest.itTurnsStaleAsSoonAsItsCentreWould`, and one test in each of the other clients.

@@ -12,6 +12,9 @@
 
 **What no fix can do.** If another mark has undone the effect, the retry equals a different mark with that key, and stays `unknown`. A report from a backup of those releases does not show its age in formats, so its repeat can be `superseded`. The manual names both.
 
+**The rest, measured.** A further run from 0.3.0 left 103 keys `unknown`. Each such reply was to the retry of a claim that had applied, in a load that soon releases its claims. All 375 marks that nothing had undone got their first outcome.
+Take two histories under 0.3.0. In one, the key K claims a cab, which is then released. In the other, K adds some other mark, which is then dropped. Both leave the same checkpoint: the cab without marks, and K as `applied`. The claim with K must then get `applied` in the first, and must not in the second, where that would tell a dispatcher of a win that never was. So `unknown` is the only answer that is true in both. It ends with the keys, ten minutes after the migration.
+
 **Cost.** None.
 
 **Tests.** `OpenLimitsTest.theRepeatOfAReportOfAnEarlyFormatIsADuplicate`, and `aKeyOfFormatOneAnswersOnlyForWhatTheObjectShows`, which replaces a test that expected `unknown` for the true retry.
