@@ -30,6 +30,7 @@ final class DistrictsTest {
     private static final int CROWD_STEPS = 3;
 
     private static final int SHORTAGE_STEPS = 9;
+    private static final int FARTHEST_STEPS = 100;
     private static final List<Integer> ONLY_THE_SOURCE = List.of(1, 1, 1, 1);
 
     private final Callers callers = new Callers();
@@ -62,6 +63,7 @@ final class DistrictsTest {
     @ValueSource(booleans = {false, true})
     void guestsWhoseMembersComeToLieBeyondTheEdgeGetParts(boolean eager) {
         CheckingSubscriber subscriber = inAShortage(eager);
+        subscriber.checksOneIn = 2;
 
         leaveTagBeyond(MIDDLE + 6);
         rig.world.runFor(millis(100));
@@ -70,6 +72,24 @@ final class DistrictsTest {
         assertThat(installs.subList(installs.size() - RIDERS, installs.size()))
                 .anyMatch(seen -> seen.install().nearest);
         assertThat(subscriber.progressesWithStaleness).isZero();
+    }
+
+    /** All objects go north at 10 m/s. */
+    @Test
+    void aRiderWhoLooksAheadGetsMembersThatAreStillBeyondTheEdge() {
+        CheckingSubscriber subscriber = inAShortage(true);
+        subscriber.checksOneIn = 0;
+
+        for (int step = 0; step < MIDDLE - SHORTAGE_STEPS; step++) {
+            rig.town.report(step, MIDDLE * Town.STEP_E7, -(step + 1) * Town.STEP_E7, "odd");
+            subscriber.watch(
+                    "ahead" + step,
+                    wanting(MIDDLE, step, 1).toBuilder().setAheadSeconds(60).build(),
+                    false,
+                    0);
+        }
+
+        await(subscriber::allFresh, 200);
     }
 
     @Test
@@ -153,7 +173,7 @@ final class DistrictsTest {
         return LongStream.range(first, first + Long.getLong("seeds", 16));
     }
 
-    /** Objects jump about, and lose the tag in a circle that grows and shrinks. */
+    /** Objects jump about, most of them near the middle, and lose the tag in a circle that grows and shrinks. */
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void answersStayExactAmongFaults(long seed) {
@@ -177,7 +197,8 @@ final class DistrictsTest {
                 case 7 -> rig.changeMap();
                 default -> {}
             }
-            int steps = round < 2 ? round * SHORTAGE_STEPS : rig.random.nextInt(MIDDLE + 5);
+            int steps =
+                    round < 2 ? round * SHORTAGE_STEPS : rig.random.nextInt(round % 2 == 0 ? FARTHEST_STEPS : MIDDLE);
             for (int left = rig.random.nextInt(40, 90); left > 0; left--) {
                 churn(subscriber, objects, steps);
             }
@@ -192,9 +213,11 @@ final class DistrictsTest {
     private void churn(CheckingSubscriber subscriber, int objects, int shortageSteps) {
         int first = rig.random.nextInt(objects);
         for (int i = 0; i < 20; i++) {
-            int lonE7 = rig.town.place();
-            int latE7 = rig.town.place();
-            boolean has = stepsFromMiddle(lonE7, latE7) >= shortageSteps || rig.random.nextInt(40) == 0;
+            double steps = FARTHEST_STEPS * Math.pow(rig.random.nextDouble(), 2);
+            double angle = rig.random.nextDouble(2 * Math.PI);
+            int lonE7 = Town.STEP_E7 * (int) Math.round(MIDDLE + steps * Math.cos(angle));
+            int latE7 = Town.STEP_E7 * (int) Math.round(MIDDLE + steps * Math.sin(angle));
+            boolean has = steps >= shortageSteps || rig.random.nextInt(100) == 0;
             if (i == 0) {
                 rig.town.reuse(first, lonE7, latE7, has ? "odd" : "free");
             } else {
@@ -246,9 +269,12 @@ final class DistrictsTest {
         return subscriber;
     }
 
+    /** It begins gently, so that the district is smaller than the town. */
     private void fade() {
-        leaveTagBeyond(SHORTAGE_STEPS);
-        rig.world.runFor(millis(300));
+        for (int steps = 2; steps <= SHORTAGE_STEPS; steps++) {
+            leaveTagBeyond(steps);
+            rig.world.runFor(millis(60));
+        }
     }
 
     /** Puts one object on each point of the lattice. */
