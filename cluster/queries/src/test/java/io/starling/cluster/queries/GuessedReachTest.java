@@ -62,13 +62,13 @@ class GuessedReachTest {
     }
 
     private int triesFor(Runnable start) {
-        Set<Long> cutsWithOrders = new HashSet<>();
+        Set<Long> timesOfOrders = new HashSet<>();
         rig.world.network().tap((from, to, message) -> {
-            Installs.in(message).forEach(install -> cutsWithOrders.add(rig.snapshot));
+            Installs.in(message).forEach(install -> timesOfOrders.add(rig.world.nanos()));
             return message;
         });
         start.run();
         rig.world.runFor(millis(200));
-        return cutsWithOrders.size();
+        return timesOfOrders.size();
     }
 }

@@ -82,6 +82,9 @@ public final class HostLink {
     private long interestNanos;
     private long wantedNanos;
 
+    /** A call waits for one of the installs that have yet to leave. */
+    private boolean prompt;
+
     private boolean saidOverdue;
     private float hostLoad;
     private boolean framesWait;
@@ -110,6 +113,7 @@ public final class HostLink {
 
     public void install(Install install, ByteString query, ByteString polygons) {
         install.write(installs, query, polygons);
+        prompt |= install.prompt;
         sendIfFull();
     }
 
@@ -185,6 +189,11 @@ public final class HostLink {
         return room;
     }
 
+    /** Whether it can afford orders and frames between those of each round. */
+    public boolean mayBePrompt() {
+        return !framesWait && !isSaturated();
+    }
+
     public boolean hasAmpleTime() {
         return Strain.Fill.AMPLE.spareAt(hostLoad) > 0;
     }
@@ -248,6 +257,12 @@ public final class HostLink {
         }
     }
 
+    void sendIfPrompt() {
+        if (prompt && session.hasRoom()) {
+            send();
+        }
+    }
+
     /** Whether the session has not been kept alive, so that the host is about to forget it. */
     boolean hasLapsed(long nowNanos) {
         return !session.isUnused()
@@ -296,6 +311,7 @@ public final class HostLink {
     void startSession() {
         session = new Session(env, address, env.incarnation(), session.id() + 1);
         installs = new SessionBuffer();
+        prompt = false;
         orders = Orders.newBuilder();
         unconfirmedBytes = 0;
         sessionSnapshot = 0;
@@ -314,6 +330,7 @@ public final class HostLink {
         orders.setCensus(installed.digest());
         session.send(RegionMessage.newBuilder().setOrders(orders));
         onSent(orders.getOverdue());
+        prompt = false;
         orders = Orders.newBuilder();
     }
 
