@@ -26,7 +26,6 @@ public final class Install {
     private static final long LEAN = ONCE << 5;
     private static final long TAGS = ONCE << 6;
     private static final long NAMES_LEAVERS = ONCE << 7;
-    private static final long PROMPT = ONCE << 8;
 
     /** As {@link PartIds} lays it out. */
     public long part;
@@ -41,9 +40,6 @@ public final class Install {
 
     /** Somebody waits for it: a one-shot query, or a subscriber who has had a result. Such parts start first. */
     public boolean urgent;
-
-    /** A call waits for its first result, which should not wait for the next snapshot's frame. A host may ignore this. */
-    public boolean prompt;
 
     /** Its reader takes lean moves. */
     public boolean lean;
@@ -87,7 +83,7 @@ public final class Install {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());
         byte[] bytes = to.array();
         long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0) | (lean ? LEAN : 0);
-        flags |= (namesLeavers ? NAMES_LEAVERS : 0) | (prompt ? PROMPT : 0);
+        flags |= namesLeavers ? NAMES_LEAVERS : 0;
         LONGS.set(bytes, at, part | flags | (nearest ? NEAREST : 0) | (sameQuery ? SAME_QUERY : 0) | (tags ? TAGS : 0));
         LONGS.set(bytes, at + 8, region);
         INTS.set(bytes, at + 16, lonE7);
@@ -107,7 +103,6 @@ public final class Install {
         once = (flags & ONCE) != 0;
         moves = (flags & MOVES) != 0;
         urgent = (flags & URGENT) != 0;
-        prompt = (flags & PROMPT) != 0;
         lean = (flags & LEAN) != 0;
         namesLeavers = (flags & NAMES_LEAVERS) != 0;
         tags = (flags & TAGS) != 0;

@@ -220,8 +220,6 @@ final class QueryGateway implements Actor {
             ordersDue = false;
             pacing = plans.pace();
             hosts.sendOrders(plans);
-        } else if (!ordersDue && !(oneShots.isEmpty() && batches.isEmpty())) {
-            hosts.sendPromptOrders();
         }
         if (unfinished) {
             env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.

@@ -62,13 +62,13 @@ class GuessedReachTest {
     }
 
     private int triesFor(Runnable start) {
-        Set<Long> timesOfOrders = new HashSet<>();
+        Set<Long> cutsWithOrders = new HashSet<>();
         rig.world.network().tap((from, to, message) -> {
-            Installs.in(message).forEach(install -> timesOfOrders.add(rig.world.nanos()));
+            Installs.in(message).forEach(install -> cutsWithOrders.add(rig.snapshot));
             return message;
         });
         start.run();
         rig.world.runFor(millis(200));
-        return timesOfOrders.size();
+        return cutsWithOrders.size();
     }
 }

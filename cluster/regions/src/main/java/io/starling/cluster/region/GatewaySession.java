@@ -70,9 +70,6 @@ final class GatewaySession implements FrameSender.Parts {
     private boolean owesFrameNow;
     private boolean askedAgain;
 
-    /** A part that a call waits for has started since the last frame. */
-    private boolean owesAnswer;
-
     GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long windowBytes, long snapshot) {
         this.windowBytes = windowBytes;
         this.gateway = gateway;
@@ -165,7 +162,7 @@ final class GatewaySession implements FrameSender.Parts {
 
     /** Between snapshots only what cannot wait is sent, since the next may be long in coming. */
     void sendIfPressing(float load) {
-        if (owesFrameNow || owesAnswer || frame.hasClosedRegions()) {
+        if (owesFrameNow || frame.hasClosedRegions()) {
             send(load);
         }
     }
@@ -213,7 +210,6 @@ final class GatewaySession implements FrameSender.Parts {
             session.signal(RegionMessage.newBuilder(), owesFrameNow);
         }
         askedAgain = false;
-        owesAnswer = false;
         owesFrameNow = false;
     }
 
@@ -270,7 +266,6 @@ final class GatewaySession implements FrameSender.Parts {
 
     private void start(HostedPart part, Install install, byte[] bytes, @Nullable HostedRegion region) {
         part.waiting = false;
-        owesAnswer |= install.prompt;
         if (region == null || !region.isReady()) {
             // A gateway learns of a region only after it was ready, so this one is gone and will not be back.
             frame.onRegionClosed(install.region);

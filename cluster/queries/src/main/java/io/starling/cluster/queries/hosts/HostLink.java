@@ -82,9 +82,6 @@ public final class HostLink {
     private long interestNanos;
     private long wantedNanos;
 
-    /** A call waits for one of the installs that have yet to leave. */
-    private boolean prompt;
-
     private boolean saidOverdue;
     private float hostLoad;
     private boolean framesWait;
@@ -113,7 +110,6 @@ public final class HostLink {
 
     public void install(Install install, ByteString query, ByteString polygons) {
         install.write(installs, query, polygons);
-        prompt |= install.prompt;
         sendIfFull();
     }
 
@@ -189,11 +185,6 @@ public final class HostLink {
         return room;
     }
 
-    /** Whether it can afford orders and frames between those of each round. */
-    public boolean mayBePrompt() {
-        return !framesWait && !isSaturated();
-    }
-
     public boolean hasAmpleTime() {
         return Strain.Fill.AMPLE.spareAt(hostLoad) > 0;
     }
@@ -257,12 +248,6 @@ public final class HostLink {
         }
     }
 
-    void sendIfPrompt() {
-        if (prompt && session.hasRoom()) {
-            send();
-        }
-    }
-
     /** Whether the session has not been kept alive, so that the host is about to forget it. */
     boolean hasLapsed(long nowNanos) {
         return !session.isUnused()
@@ -311,7 +296,6 @@ public final class HostLink {
     void startSession() {
         session = new Session(env, address, env.incarnation(), session.id() + 1);
         installs = new SessionBuffer();
-        prompt = false;
         orders = Orders.newBuilder();
         unconfirmedBytes = 0;
         sessionSnapshot = 0;
@@ -330,7 +314,6 @@ public final class HostLink {
         orders.setCensus(installed.digest());
         session.send(RegionMessage.newBuilder().setOrders(orders));
         onSent(orders.getOverdue());
-        prompt = false;
         orders = Orders.newBuilder();
     }
 

@@ -197,13 +197,6 @@ public final class Hosts {
         }
     }
 
-    /** Between cuts, only orders that a call waits for leave. Otherwise each widening would cost it a round. */
-    public void sendPromptOrders() {
-        for (HostLink link : links.values()) {
-            link.sendIfPrompt();
-        }
-    }
-
     /** Returns the regions whose parts should leave a host that is avoided, and may go now. */
     public List<Route> routesToFlee(long nowNanos) {
         return avoided.isEmpty()

@@ -120,7 +120,6 @@ final class Parts {
         plan.namesLeavers = plan.parts > 1 && !search.isNearest() && !search.counts;
         install.namesLeavers = plan.namesLeavers;
         install.urgent = plan.urgent;
-        install.prompt = plan.isAwaited() && table.route(part).link.mayBePrompt();
         install.once = plan.once && plan.parts == 1 && plan.scout == null;
         install.chargedBytes = search.partBytes + area.size();
         install.nearest = search.isNearest();
