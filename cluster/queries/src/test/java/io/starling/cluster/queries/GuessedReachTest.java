@@ -28,6 +28,40 @@ class GuessedReachTest {
     }
 
     @Test
+    void aOneShotQueryWhoseMatchesAreFartherThanTheLastOnesNeedsNoSecondTry() {
+        place(0, 16, "odd");
+        assertThat(triesFor(wanting("odd"))).isOne();
+
+        place(0, 20, "odd");
+
+        assertThat(triesFor(wanting("odd"))).isOne();
+        assertThat(callers.outcomes).containsExactly("answered", "answered");
+    }
+
+    @Test
+    void oneWithANewFilterLooksAsFarAsOtherSuchOnesHadTo() {
+        place(0, 38, "fleet-0");
+        place(1, 36, "fleet-1");
+
+        assertThat(triesFor(wanting("fleet-0"))).isGreaterThan(1);
+        assertThat(triesFor(wanting("fleet-1"))).isOne();
+        assertThat(callers.outcomes).containsExactly("answered", "answered");
+    }
+
+    @Test
+    void aStandingQueryKeepsToItsGuessSinceItsPartsLast() {
+        place(0, 16, "odd");
+        triesFor(wanting("odd"));
+        var subscriber = new CheckingSubscriber(rig, true);
+
+        subscriber.watch("rider", wanting("odd"), false, 0);
+        rig.world.runFor(millis(500));
+
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
+    }
+
+    @Test
     void aWatchFromAnotherGatewayNeedsNoSecondTry() {
         Query query = nearest(0, 120);
         var subscriber = new CheckingSubscriber(rig, true);
@@ -47,6 +81,19 @@ class GuessedReachTest {
         rig.world.runFor(millis(200));
 
         assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    /** Nothing else changes from then on. The boxes meet at step 20 of the town's diagonal. */
+    private void place(int key, int step, String tag) {
+        rig.changesPerCut = 0;
+        rig.town.report(key, step * Town.STEP_E7, step * Town.STEP_E7, tag);
+        rig.world.runFor(millis(30));
+    }
+
+    private static Query wanting(String tag) {
+        Query.Builder query = nearest(15 * Town.STEP_E7, 1).toBuilder();
+        query.getFilterBuilder().addAll(tag);
+        return query.build();
     }
 
     private static Watch watchOf(Query query, float lastMeters) {

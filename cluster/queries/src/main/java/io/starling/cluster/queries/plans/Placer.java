@@ -29,6 +29,7 @@ final class Placer {
     final PartTable table = new PartTable();
     final PartSnapshots snapshots = new PartSnapshots(table);
     final PlacingQueue queue = new PlacingQueue();
+    final Reach reach;
     final Backlogs backlogs;
     final Parts parts;
     final FirstResults firstResults;
@@ -45,6 +46,7 @@ final class Placer {
     private final Parts.Router router = this::routeFor;
 
     Placer(Env env, Hosts hosts, Timeline timeline, Commons commons) {
+        reach = new Reach(commons);
         backlogs = new Backlogs(commons);
         this.env = env;
         this.hosts = hosts;
@@ -148,6 +150,7 @@ final class Placer {
 
     private void place(Plan plan, Parts.Router routes) {
         boolean shedsParts = plan.wastefulChanges > 0 && plan.parts > 1 && plan.exactAt != 0;
+        boolean untried = plan.reachMeters == 0;
         List<Twins> boxes =
                 plan.search.isNearest() ? surround(plan) : hosts.map().tile(plan.boxesNeeded());
         if (plan.search.isNearest() && !(plan instanceof Scout)) {
@@ -157,6 +160,10 @@ final class Placer {
                 return;
             }
             leaveMirror(plan);
+            if (untried && plan.once && !plan.search.byRoad && !hosts.isClusterLate()) {
+                reach.beBold(plan);
+                boxes = surround(plan);
+            }
             boxes = relieve(plan, boxes);
             changeover.onParts(plan, boxes.size());
         }

@@ -126,6 +126,9 @@ public abstract class Plan {
     /** Its ideal reach will be news to other queries nearby. */
     boolean exploring;
 
+    /** It is a one-shot query for whose filter there was no guess. */
+    boolean stranger;
+
     /** Somebody has had its result, and waits for the next. */
     boolean urgent;
 

@@ -64,9 +64,9 @@ public final class Plans implements Hosts.Listener {
         searches = new Searches();
         this.hosts = hosts;
         this.timeline = timeline;
-        reach = new Reach(commons);
         placer = new Placer(env, hosts, timeline, commons);
         table = placer.table;
+        reach = placer.reach;
         migration = new Migration(env, hosts, placer);
         publisher = new Publisher(placer, reach, migration::mayNarrow);
         resting = new Resting(hosts, placer, publisher);

@@ -28,6 +28,12 @@ final class Reach {
     /** To search this many costs less than a try in vain. */
     private static final int FEW_BOXES = 2;
 
+    /** With this many times its guess, one query in forty widens among common matches, and not one in ten. */
+    private static final double BOLD = 3;
+
+    /** What one stranger has needed counts this much less with each further one. Few of those then need more. */
+    private static final double FADING = 0.9;
+
     /** A reach this many times the ideal is worth a new placing. */
     private static final double WASTEFUL = 3;
 
@@ -49,6 +55,9 @@ final class Reach {
 
     /** Recent ideal reaches by cell and kind of search: half of the key's hash, then the metres for a {@link #scale} of 1. */
     private @Nullable AtomicLongArray guesses;
+
+    /** What {@linkplain Plan#stranger strangers} have lately needed, for a {@link #scale} of 1. */
+    private double strangersMeters;
 
     private final Commons commons;
 
@@ -125,6 +134,17 @@ final class Reach {
                 ? lastMeters * (1 + 0.25 / Math.sqrt(plan.search.k)) + SLACK_METERS
                 : recall(plan, CELL_SHIFTS.length - 1);
         plan.idealMeters = Math.min(plan.search.limitMeters, meters > 0 ? meters : UNKNOWN_METERS);
+    }
+
+    /**
+     * Extends the first reach of a one-shot query. Its parts end with their first results, so a few needless ones cost less
+     * than a widening, which takes a round. Most filters without a guess are among many rare ones, such as those of fleets.
+     */
+    void beBold(Plan plan) {
+        double guess = recall(plan, CELL_SHIFTS.length);
+        plan.stranger = guess == 0;
+        double meters = plan.stranger ? strangersMeters * scale(plan) : BOLD * guess;
+        plan.idealMeters = Math.min(plan.search.limitMeters, Math.max(plan.idealMeters, meters));
     }
 
     /**
@@ -324,6 +344,10 @@ final class Reach {
             return;
         }
         plan.exploring = false;
+        if (plan.stranger) {
+            double needed = Math.min(Math.PI * Sphere.RADIUS_METERS, plan.idealMeters);
+            strangersMeters = Math.max(FADING * strangersMeters, needed / scale(plan));
+        }
         double before = plan.search.byRoad ? Math.max(UNKNOWN_METERS, recall(plan, CELL_SHIFTS.length)) : 0;
         for (int shift : CELL_SHIFTS) {
             long hash = hash(plan, shift);
