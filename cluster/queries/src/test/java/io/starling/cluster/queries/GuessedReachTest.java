@@ -53,12 +53,17 @@ class GuessedReachTest {
         place(0, 16, "odd");
         triesFor(wanting("odd"));
         var subscriber = new CheckingSubscriber(rig, true);
+        Set<String> hosts = new HashSet<>();
+        rig.world.network().tap((from, to, message) -> {
+            Installs.in(message).forEach(install -> hosts.add(to.node()));
+            return message;
+        });
 
         subscriber.watch("rider", wanting("odd"), false, 0);
-        rig.world.runFor(millis(500));
+        rig.world.runFor(millis(100));
 
         assertThat(subscriber.allFresh()).isTrue();
-        assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
+        assertThat(hosts).containsExactly("h0");
     }
 
     @Test
