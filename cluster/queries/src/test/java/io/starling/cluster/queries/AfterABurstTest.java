@@ -5,7 +5,6 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AfterABurstTest {
     private final Rig rig = new Rig(21, Callers.OBJECTS);
@@ -13,18 +12,6 @@ class AfterABurstTest {
 
     @Test
     void aBusyHostCarriesAgainWhatItCarriedBefore() {
-        assertFreshWithin(30_000);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "hang-28: a query that was set aside waits 16 s for a host that is over 90% busy",
-            withExceptions = AssertionError.class)
-    void itDoesSoWithinTenSeconds() {
-        assertFreshWithin(10_000);
-    }
-
-    private void assertFreshWithin(int limitMillis) {
         rig.world.node("h0").busy(slot -> 0.91);
         subscriber.watch("district", Callers.square(0, 0, Town.STEPS / 2 - 1), true, 0);
         subscriber.watch("corner", Callers.square(0, 0, 1), false, 0);
@@ -34,7 +21,6 @@ class AfterABurstTest {
         rig.strain("h0", 4);
         rig.world.runFor(millis(1_000));
 
-        assertThat(rig.world.runUntil(subscriber::allFresh, millis(limitMillis)))
-                .isTrue();
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(5_000))).isTrue();
     }
 }

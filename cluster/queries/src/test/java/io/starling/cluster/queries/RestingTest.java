@@ -21,8 +21,19 @@ class RestingTest {
 
     @Test
     void aQueryStaysAwayFromAHostThatHasNoTime() {
-        burstOnAHostThatStaysBusy(0.95);
+        burstOnAHostThatStaysBusy(1);
         rig.world.runFor(millis(10_000));
+
+        assertThat(subscriber.isStale("dear")).isTrue();
+        assertThat(subscriber.isStale("cheap")).isFalse();
+    }
+
+    @Test
+    void andFromOneWithLittleOnceItHasRelapsed() {
+        burstOnAHostThatStaysBusy(0.95);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
+        rig.strain("h0", 4);
+        rig.world.runFor(millis(11_000));
 
         assertThat(subscriber.isStale("dear")).isTrue();
         assertThat(subscriber.isStale("cheap")).isFalse();

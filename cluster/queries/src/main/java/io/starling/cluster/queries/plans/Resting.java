@@ -24,8 +24,9 @@ final class Resting {
     /** So long after its rest could have ended, a plan makes do with less spare time. */
     private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(2000);
 
-    /** After so long it makes do with any. Its load was measured in a burst, so each such span also halves that. */
+    /** After so long even one that has relapsed makes do with any. */
     private static final long LONG_OVERDUE_NANOS = 2 * MOST_REST_NANOS;
+
     /** Even the dearest query gets its tries. */
     private static final double MOST_AWAITED_LOAD = 0.3;
 
@@ -77,14 +78,19 @@ final class Resting {
         }
 
         private Strain.Fill fill(long nowNanos) {
-            if (nowNanos - endNanos >= LONG_OVERDUE_NANOS) {
+            if (nowNanos - endNanos >= Math.max(2 * OVERDUE_NANOS, halvingNanos())) {
                 return Strain.Fill.FULL;
             }
             return nowNanos - endNanos >= OVERDUE_NANOS ? Strain.Fill.TIGHT : Strain.Fill.AMPLE;
         }
 
         private double presumedLoad(long nowNanos) {
-            return Math.scalb(load, (int) Math.min(0, (endNanos - nowNanos) / LONG_OVERDUE_NANOS));
+            return Math.scalb(load, (int) Math.min(0, (endNanos - nowNanos) / halvingNanos()));
+        }
+
+        /** Its load was measured in a burst, and counts for less and less. Only a relapse shows that it was the plan's own. */
+        private long halvingNanos() {
+            return restNanos == 0 ? OVERDUE_NANOS : LONG_OVERDUE_NANOS;
         }
 
         String describe() {
