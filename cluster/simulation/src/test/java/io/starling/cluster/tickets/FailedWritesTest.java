@@ -215,7 +215,20 @@ class FailedWritesTest {
         senders.refuse(writes);
         senders.apply(writes);
         senders.run(2000);
-        assertThat(questions[0]).isBetween(2 * writes.length, 3 * writes.length);
+        assertThat(questions[0]).isBetween(writes.length, 3 * writes.length / 2);
+    }
+
+    @Test
+    void aRequestThatNobodyRetriesCostsFewQuestions() {
+        var senders = new Senders(5);
+        int[] questions = {0};
+        senders.world.network().tap((from, to, message) -> {
+            questions[0] += from.slot() == Address.WRITES ? message.getSieve().getQuestionsCount() : 0;
+            return message;
+        });
+        senders.refuse(fleet("car", 1000, 1));
+        senders.run(1000);
+        assertThat(questions[0]).isBetween(1, 500);
     }
 
     @Test

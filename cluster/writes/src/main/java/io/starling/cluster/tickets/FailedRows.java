@@ -40,6 +40,10 @@ final class FailedRows {
         return rows.hasRemaining();
     }
 
+    boolean hasAnyFound() {
+        return !found.isEmpty();
+    }
+
     TicketBook.Question next(TicketBook.Entry ticket) {
         return new TicketBook.Question(ticket, given++, read(rows));
     }

@@ -75,6 +75,7 @@ public final class Herald {
         wake = () -> env.execute(this::review);
         echoedNanos = env.nanos() - ECHO_NANOS;
         voice.whenCalled(wake);
+        voice.whenAllFound(() -> env.execute(() -> timer.setBy(env.nanos())));
         wake.run();
     }
 

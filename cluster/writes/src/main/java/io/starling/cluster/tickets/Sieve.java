@@ -32,6 +32,9 @@ public final class Sieve {
 
     private static final int MOST_ASKED_BYTES = 128 << 10;
 
+    /** It may ask as much more as it has found in this tick, up to this. A narrow link thus gets hardly more. */
+    private static final int MOST_EARNED_BYTES = 3 * MOST_ASKED_BYTES;
+
     /** While nothing is found the ledger may be overloaded, so it is asked again about only so many in a tick. */
     private static final int PROBES = 8;
 
@@ -43,7 +46,7 @@ public final class Sieve {
 
     private static final int MOST_SAVED_MESSAGES = 64;
     private static final int FINDS_PER_MESSAGE = 32;
-    private static final int MOST_GATHERED_QUESTIONS = 8192;
+    private static final int MOST_GATHERED_QUESTIONS = 32_768;
 
     /** Each space has its own, so that writes which stay missing in one hold up no other. */
     private static final class Window {
@@ -53,9 +56,19 @@ public final class Sieve {
         final ArrayDeque<Asked> overdue = new ArrayDeque<>();
 
         int bytes;
+        int earnedBytes;
 
         Window(String space) {
             this.space = space;
+        }
+
+        void onTick() {
+            overdue.clear();
+            earnedBytes = 0;
+        }
+
+        void onFound(FailedRow write) {
+            earnedBytes = Math.min(MOST_EARNED_BYTES, earnedBytes + write.row().size());
         }
     }
 
@@ -130,8 +143,7 @@ public final class Sieve {
             singles.clear();
             questions.clear();
         }
-        spaces.forEach(
-                space -> windows.computeIfAbsent(space, Window::new).overdue.clear());
+        spaces.forEach(space -> windows.computeIfAbsent(space, Window::new).onTick());
         List<Asked> all = new ArrayList<>(asked.values());
         all.sort(Comparator.comparing(each -> each.question.ticket(), TicketBook.OLDEST_FIRST));
         for (Asked each : all) {
@@ -143,7 +155,11 @@ public final class Sieve {
         }
         for (Window window : windows.values()) {
             if (isWorthAsking(window)) {
-                takeOverdue(window, Math.max(1, PROBES / windows.size())).forEach(this::probe);
+                if (voice.book.isStaleForNow(window.space)) {
+                    takeOverdue(window, 1).forEach(each -> probe(each, List.of(best(waysFor(each.question)))));
+                } else {
+                    takeOverdue(window, Math.max(1, PROBES / windows.size())).forEach(this::probe);
+                }
                 askAboutMore(window);
             }
         }
@@ -168,6 +184,7 @@ public final class Sieve {
             Question question = each == null ? singles.remove(token) : each.question;
             if (each != null) {
                 forget(each);
+                each.window.onFound(each.question.write());
                 counts.merge(each.window, ASKS_PER_FIND, Integer::sum);
             }
             if (question != null) {
@@ -185,6 +202,9 @@ public final class Sieve {
             }
         });
         flush();
+        if (closed && voice.book.spacesWithFailures().isEmpty()) {
+            voice.onAllFound();
+        }
         return closed;
     }
 
@@ -217,7 +237,7 @@ public final class Sieve {
     }
 
     private void askAboutMore(Window window) {
-        while (window.bytes <= MOST_ASKED_BYTES / Math.max(1, windows.size())) {
+        while (window.bytes <= (MOST_ASKED_BYTES + window.earnedBytes) / Math.max(1, windows.size())) {
             Question question = voice.book.nextQuestion(window.space);
             if (question == null) {
                 return;
@@ -232,9 +252,15 @@ public final class Sieve {
     /** Asks all copies, so that one which is lost or behind costs no time. */
     private void probe(Asked about) {
         boolean isUnanswered = env.nanos() - about.answeredNanos >= SieveWays.SILENT_NANOS;
-        waysFor(about.question).stream()
-                .filter(way -> isUnanswered || !way.equals(agent))
-                .forEach(way -> ask(way, about));
+        probe(
+                about,
+                waysFor(about.question).stream()
+                        .filter(way -> isUnanswered || !way.equals(agent))
+                        .toList());
+    }
+
+    private void probe(Asked about, List<Address> ways) {
+        ways.stream().filter(way -> choice.isFree(way, env.nanos())).forEach(way -> ask(way, about));
     }
 
     private void askTheBest(Asked about) {

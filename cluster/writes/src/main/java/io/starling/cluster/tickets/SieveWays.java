@@ -1,6 +1,7 @@
 package io.starling.cluster.tickets;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Freshness;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +15,9 @@ import java.util.Map;
 final class SieveWays {
     static final long SILENT_NANOS = 2 * Sieve.TICK_NANOS;
 
+    /** A question may be lost without a sign. A second one still has time to keep results fresh. */
+    private static final long LOST_NANOS = Freshness.GRACE_NANOS / 4;
+
     private final Address agent;
 
     /** For each way, the number of its last find. */
@@ -21,6 +25,9 @@ final class SieveWays {
 
     /** When each way was first asked since its last answer. */
     private final Map<Address, Long> unansweredNanos = new HashMap<>();
+
+    /** When each way was last asked since then. */
+    private final Map<Address, Long> askedNanos = new HashMap<>();
 
     private long found;
 
@@ -30,10 +37,21 @@ final class SieveWays {
 
     void onAsked(Address way, long nowNanos) {
         unansweredNanos.putIfAbsent(way, nowNanos);
+        askedNanos.put(way, nowNanos);
     }
 
     void onAnswer(Address way) {
         unansweredNanos.remove(way);
+        askedNanos.remove(way);
+    }
+
+    /**
+     * Whether a question may be repeated this way. So the slower the answers come, the less is asked. A way that has long been
+     * silent is cut and not slow, and each tick counts once it is mended.
+     */
+    boolean isFree(Address way, long nowNanos) {
+        Long asked = askedNanos.get(way);
+        return asked == null || nowNanos - asked >= LOST_NANOS || silentNanos(way, nowNanos) >= Freshness.GRACE_NANOS;
     }
 
     void onFind(Address way) {
@@ -48,6 +66,10 @@ final class SieveWays {
     }
 
     private boolean isSilent(Address way, long nowNanos) {
-        return nowNanos - unansweredNanos.getOrDefault(way, nowNanos) >= SILENT_NANOS;
+        return silentNanos(way, nowNanos) >= SILENT_NANOS;
+    }
+
+    private long silentNanos(Address way, long nowNanos) {
+        return nowNanos - unansweredNanos.getOrDefault(way, nowNanos);
     }
 }

@@ -262,7 +262,16 @@ public final class TicketBook {
                         || (page.overflow != null && page.overflow.lapseNanos - now > 2 * Freshness.GRACE_NANOS));
     }
 
-    /** Gives each of the space's failed writes once, oldest first. */
+    /** Whether no find would make the space fresh at present, as while a sender says that it has late writes itself. */
+    synchronized boolean isStaleForNow(String space) {
+        Page page = pages.get(space);
+        return page != null && ageNanos(page.blind, env.nanos()) >= Freshness.GRACE_NANOS;
+    }
+
+    /**
+     * Gives each of the space's failed writes once, oldest first. A ticket gives only its first until one of them is found. It
+     * cannot close without that one, and most are of writes that are only slow, which no retry has sent elsewhere.
+     */
     synchronized @Nullable Question nextQuestion(String space) {
         Page page = pages.get(space);
         Entry ticket = page == null ? null : page.unasked.pollFirst();
@@ -270,15 +279,20 @@ public final class TicketBook {
             return null;
         }
         Question question = ticket.rows.next(ticket);
-        if (ticket.rows.hasNext()) {
-            ticket.page.unasked.add(ticket);
-        }
+        offerMore(ticket);
         return question;
     }
 
     synchronized void onFound(Question question) {
         if (question.ticket.rows != null && question.ticket.rows.onFound(question.index)) {
             close(question.ticket);
+        }
+        offerMore(question.ticket);
+    }
+
+    private static void offerMore(Entry ticket) {
+        if (ticket.rows != null && ticket.rows.hasNext() && ticket.rows.hasAnyFound()) {
+            ticket.page.unasked.add(ticket);
         }
     }
 

@@ -23,6 +23,7 @@ public final class Voice {
     private volatile boolean closing;
     private volatile Intake intake;
     private volatile Runnable onCalled = () -> {};
+    private volatile Runnable onAllFound = () -> {};
     private volatile long echoedUntilNanos;
     private final AtomicLong heardNanos;
 
@@ -58,6 +59,15 @@ public final class Voice {
     /** As {@link Intake#whenCalled}, for whichever is attached. */
     void whenCalled(Runnable task) {
         onCalled = task;
+    }
+
+    void whenAllFound(Runnable task) {
+        onAllFound = task;
+    }
+
+    /** The ledger has all the failed writes, so the last word may make results stale for nothing. */
+    void onAllFound() {
+        onAllFound.run();
     }
 
     /** Any thread may call it. */

@@ -28,6 +28,17 @@ class SieveWaysTest {
     }
 
     @Test
+    void aWayIsFreeForARepeatOnceItHasAnsweredOrTheQuestionSeemsLost() {
+        WAYS.forEach(way -> choice.onAsked(way, 0));
+        choice.onAnswer(SECOND);
+
+        assertThat(WAYS)
+                .filteredOn(way -> choice.isFree(way, 4 * Sieve.TICK_NANOS))
+                .containsExactly(SECOND);
+        assertThat(WAYS).allMatch(way -> choice.isFree(way, 5 * Sieve.TICK_NANOS));
+    }
+
+    @Test
     void theCopyThatFoundLastIsAskedFirst() {
         choice.onFind(SECOND);
         choice.onFind(THIRD);
