@@ -4,6 +4,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Query;
+import io.starling.cluster.parts.Install;
 import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.wire.LateSpot;
 import io.starling.model.geo.Degrees;
@@ -286,6 +287,25 @@ final class MirrorsTest {
     }
 
     @Test
+    void ridersThatMoveWhileTheSourceStartsOverWaitUntilThatIsWhole() {
+        rig.withTwins();
+        CheckingSubscriber subscriber = mirrored(true);
+        rig.world.network().tap((from, to, message) -> {
+            installs.addAll(Installs.in(message));
+            return Installs.in(message).isEmpty() ? message : Installs.rewritten(message, MirrorsTest::forgetSince);
+        });
+
+        rig.world.node("h0").crash();
+        for (int i = 0; i < 5 * RIDERS; i++) {
+            subscriber.watch("q" + i % RIDERS, anywhere(), false, 0);
+            rig.world.runFor(millis(1));
+        }
+
+        await(subscriber::allFresh, 1000);
+        assertThat(installs).anyMatch(seen -> !seen.install().nearest && seen.install().since == 0);
+    }
+
+    @Test
     void ridersKeepTheirPartsUntilAMirrorIsFilled() {
         rig.changesPerCut = 0;
         giveTag(5, "odd");
@@ -409,6 +429,11 @@ final class MirrorsTest {
 
     private Query anywhere() {
         return wanting("odd", rig.random.nextInt(Town.STEPS), rig.random.nextInt(Town.STEPS), 4);
+    }
+
+    /** No region remembers the snapshot from which it is then asked to go on. */
+    private static void forgetSince(Install install) {
+        install.since = Math.min(install.since, 1);
     }
 
     private static Query wanting(String tag, int step, int k) {
