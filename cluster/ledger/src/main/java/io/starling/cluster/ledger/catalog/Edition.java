@@ -102,6 +102,10 @@ public final class Edition {
         return source != null && backups.covers(source);
     }
 
+    public boolean isFromABackupAfter(long snapshot) {
+        return source != null && source.getSnapshot() > snapshot;
+    }
+
     /** Whether a caller has put it over an earlier one, so that no backup knows of the visits that it begins. */
     public boolean isOwnChange() {
         return serial != fence && source == null;

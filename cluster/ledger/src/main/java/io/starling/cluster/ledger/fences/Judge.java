@@ -572,6 +572,22 @@ final class Judge {
                 object.slot, downMicros - (object.isPresent(snapshot) ? 0 : snapshot - Math.min(snapshot, exported)));
     }
 
+    /** The next object with an id can have the same version as the last. */
+    boolean hasOtherFix() {
+        return before.expires != object.state.expires
+                || before.lonE7 != object.state.lonE7
+                || before.latE7 != object.state.latE7;
+    }
+
+    /** By the report that the object had before it was read again. */
+    boolean wasWithin(Edition edition) {
+        return wasPlaced && before.expires > snapshot && object.contains(edition, before.lonE7, before.latE7);
+    }
+
+    boolean isVisiting(Edition edition) {
+        return visits.find(object.slot, edition.fence) != Visits.NONE;
+    }
+
     /** Ends the object's visit if the backup has a later one that still holds. Returns whether it did. */
     boolean endBefore(Edition edition, StoredVisit later, boolean evenIfExpired) {
         int visit = visits.find(object.slot, edition.fence);
@@ -616,7 +632,7 @@ final class Judge {
 
     /** Begins a visit from a backup with an event, if it holds and the object lacks it. Returns whether it did. */
     boolean reenter(Edition edition, StoredVisit stored, boolean evenIfExpired, long exported) {
-        boolean begins = visits.find(object.slot, edition.fence) == Visits.NONE && mayVisit(edition, evenIfExpired);
+        boolean begins = !isVisiting(edition) && mayVisit(edition, evenIfExpired);
         if (begins) {
             boolean isFirst = !isVisitor();
             enter(edition, Reason.MOVED, stored.getEntered(), Visits.FOUND_INSIDE);

@@ -375,8 +375,17 @@ public final class TableFences {
         }
     }
 
-    /** In place of {@link #afterChange}. */
-    public void afterRestore(int slot, StoredObject stored, Testimony testimony) {
+    /** Null while there is no fence. */
+    public @Nullable Traits traitsOf(int slot) {
+        return active ? fleet.traits(slot) : null;
+    }
+
+    /**
+     * In place of {@link #afterChange}.
+     *
+     * @param earlier the object's, if the backup has changed them
+     */
+    public void afterRestore(int slot, StoredObject stored, Testimony testimony, @Nullable Traits earlier) {
         boolean wasHere = testimony.wasHere();
         if (active && slot >= 0) {
             arrears.noteMet(slot, judge.seen);
@@ -397,15 +406,33 @@ public final class TableFences {
             boolean decides = testimony.follows() && hasItsReport;
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean holds = judge.object.isInside(visit.getKey(), judge.snapshot);
-                boolean isNewHere = !testimony.own() && visit.getValue().getSnapshot() > testimony.sharedThrough();
-                // Otherwise this table has seen the object expire, and its wait has run out here.
+                boolean hasNewRules = !testimony.own() && visit.getKey().isFromABackupAfter(testimony.sharedThrough());
+                boolean isLater = !testimony.own() && visit.getValue().getSnapshot() > testimony.sharedThrough();
+                boolean matched = earlier == null
+                        || visit.getKey().filter == null
+                        || earlier.matcher().test(visit.getKey().filter);
+                // Unless the restore has brought the visit's cause, this table has judged the same, and let the wait
+                // run out.
                 boolean evenIfExpired = testimony.beginsVisits()
                         && hasItsReport
-                        && (isNewHere || (restored && stored.getReported() > testimony.sharedThrough()));
+                        && (hasNewRules
+                                || (restored && stored.getReported() > testimony.sharedThrough())
+                                || (isLater
+                                        && (restored
+                                                || judge.hasOtherFix()
+                                                || !matched
+                                                || judge.isVisiting(visit.getKey()))));
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue(), evenIfExpired);
-                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && isNewHere));
+                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && (isLater || hasNewRules)));
                 boolean changed = restored || (!continues && (begins || (decides && holds)));
-                boolean begun = (ended || (changed && wasHere))
+                // This table has ended that visit, and the next has only waited for the restore.
+                boolean isNext = testimony.beginsVisits()
+                        && hasNewRules
+                        && !isLater
+                        && holds
+                        && matched
+                        && judge.wasWithin(visit.getKey());
+                boolean begun = (ended || (changed && wasHere && !isNext))
                         && judge.reenter(visit.getKey(), visit.getValue(), evenIfExpired, exported);
                 boolean adds = continues ? holds : restored && !wasHere;
                 if (adds || begun || testimony.dates()) {

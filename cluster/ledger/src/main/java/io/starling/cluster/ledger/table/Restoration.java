@@ -6,6 +6,7 @@ import io.starling.api.v1.StoredObjectOrBuilder;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.fences.Testimony;
+import io.starling.cluster.ledger.fences.Traits;
 import io.starling.cluster.rows.Row;
 import io.starling.cluster.rows.RowRule;
 import io.starling.model.SpacePrefix;
@@ -142,6 +143,7 @@ final class Restoration {
             table.horizon.add(row, record(), record().applied(), table.slots);
         }
         UsedVersions used = anew ? UsedVersions.NONE : table.versions.used(found);
+        Traits earlier = found != IdIndex.ABSENT && join.shows() ? table.fences.traitsOf(found) : null;
         boolean shows = join.saveParts(slot);
         if (moves) {
             effects.replaceReport(table, slot, row, stored, shows);
@@ -162,7 +164,7 @@ final class Restoration {
         }
         table.pages.record(slot).setRestored(restored);
         if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {
-            table.fences.afterRestore(slot, stored, testimony);
+            table.fences.afterRestore(slot, stored, testimony, earlier);
         }
     }
 

@@ -63,7 +63,8 @@ final class RestoreEffects {
         } else {
             merge(table, found, row, bytes, stored, rank);
         }
-        table.fences.afterRestore(table.index.find(bytes, row.idOffset, row.idLength), stored, Testimony.UNORDERED);
+        table.fences.afterRestore(
+                table.index.find(bytes, row.idOffset, row.idLength), stored, Testimony.UNORDERED, null);
     }
 
     /** See {@link Kinship#asOfStem}. Returns false if the table has no room to note that. */

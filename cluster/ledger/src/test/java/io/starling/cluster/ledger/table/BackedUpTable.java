@@ -57,6 +57,12 @@ final class BackedUpTable {
         return steps.outcomes;
     }
 
+    void pass(int seconds) {
+        clock[0] += seconds * SECOND;
+        write();
+        write();
+    }
+
     void forget() {
         clock[0] += 100 * SECOND;
         write("op:FORGET forget{gone_seconds:60}");

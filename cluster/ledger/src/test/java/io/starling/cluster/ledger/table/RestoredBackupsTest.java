@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
@@ -302,6 +303,42 @@ class RestoredBackupsTest {
                 .containsExactly("ENTER", "LEAVE");
     }
 
+    @Test
+    void andNotIfThatWaitHasRunOutHereAfterTheSameReport() {
+        first.take(patientFence(), List.of(TestTable.parse("id:'car' lon:9 lat:9 seq:1")));
+        second.restoreFences(first.backup());
+        second.restore(first.backup());
+        List.of(first, second).forEach(each -> each.write(REPORT + "2 ttl_seconds:0.001"));
+        BackedUpTable.Backup later = first.backup();
+        second.pass(30);
+
+        second.restoreFences(later);
+        second.restore(later);
+
+        assertThat(second.steps.events)
+                .extracting(event -> event.getKind().name())
+                .containsExactly("ENTER", "LEAVE");
+    }
+
+    @Test
+    void butAgainIfTheBackupsFenceWaitsLonger() {
+        first.take(patientFence(), List.of(TestTable.parse(REPORT + "1 ttl_seconds:0.001")));
+        BackedUpTable.Backup earlier = first.backup();
+        FenceOp.Builder longer = patientFence().get(0).toBuilder();
+        longer.getPutBuilder().setVersion(2).setLeaveAfterSeconds(600);
+        first.take(List.of(longer.build()), List.of());
+        second.restoreFences(earlier);
+        second.restore(earlier);
+        second.pass(30);
+        checkState(second.object("car").getVisitsCount() == 0);
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.restore(later);
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
     @ParameterizedTest(name = "the backup has a mark's end under its id: {0}")
     @ValueSource(booleans = {false, true})
     void suchAMemberIsNamedIfAReturningBackupLacksIt(boolean marked) {
@@ -392,6 +429,27 @@ class RestoredBackupsTest {
         second.write(claims ? claim("a") : "id:'car' op:MARK mark{add:'washed' key:'1'}");
 
         assertThat(second.object("car").getVisitsList()).hasSize(claims ? 0 : 1);
+    }
+
+    @ParameterizedTest(name = "the backup has a later report: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCarThatIsClaimedAndReleasedMeanwhileGoesToTheEndOfItsQueue(boolean reports) {
+        first.take(queueOfFreeCars(1, 1), List.of(TestTable.parse(REPORT + 1)));
+        BackedUpTable.Backup earlier = first.backup();
+        second.restoreFences(earlier);
+        second.restore(earlier);
+        first.take(queueOfFreeCars(2, 1), reports ? List.of(TestTable.parse(REPORT + 2)) : List.of());
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.write(claim("a"));
+        second.write(release("a"));
+        second.restore(later);
+
+        assertThat(second.object("car").getVisitsList())
+                .singleElement()
+                .extracting(StoredVisit::getSnapshot, LONG)
+                .isGreaterThan(later.id().getSnapshot());
     }
 
     @ParameterizedTest(name = "the file has the car: {0}")

@@ -1,0 +1,17 @@
+# Three wrong visits after a later backup
+
+**Found by** the independent test of the fixes of [K160](bug-k160-later-backup-drops-an-expired-member.md) and K139, run by a model, on real processes. The first and third came with those fixes.
+
+| How it showed | Cause |
+|---|---|
+| A fleet reported to two clusters, and a taxi expired and left a queue at both. A backup from during its wait made it enter and leave again. | Any visit from after the shared backup counted as news, though the table had judged the same report itself. |
+| A queue's `leaveAfterSeconds` grew while a taxi waited. A standby, whose shorter wait had run out, did not take that member from the later backup, nor name it. | Neither the report nor the visit was new. Only the fence was. |
+| Cars that were claimed and released while a restore brought a new version of their queue went to its front. | The claim's leave counted, the release's enter waited for the restore, and that began the backup's old visit again. |
+
+**Fix.** An expired object begins a backup's visit only if the restore brings its cause: the report, labels that make it pass the filter, or a new version of the fence. And a visit that the table has ended is not resumed for an object that was already inside the fence's new version before the restore came to it. That one begins anew.
+
+A first try took a new version for the sign of a new report. Seed 56 of `MovingFleetTest` showed that the next car with an id can have the same one, so the place and the expiry count too.
+
+**What is left.** If a fence has changed in any way between two backups, and the later one is from during a wait that has since run out here, the object is a member once more, as the backup says. To tell a longer wait from other changes takes the fence's earlier version, which tables drop at different times.
+
+**Tests.** In `RestoredBackupsTest`: `andNotIfThatWaitHasRunOutHereAfterTheSameReport`, `butAgainIfTheBackupsFenceWaitsLonger` and `aCarThatIsClaimedAndReleasedMeanwhileGoesToTheEndOfItsQueue`. Each failed before.
