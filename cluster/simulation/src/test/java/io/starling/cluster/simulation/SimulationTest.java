@@ -2,7 +2,6 @@ package io.starling.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,8 +26,13 @@ class SimulationTest {
         return LongStream.range(0, 6).map(seed -> Simulation.FIRST_SEED_BY_ROAD + seed);
     }
 
+    static LongStream seedsWithMirrors() {
+        return LongStream.concat(LongStream.range(0, 12), seedsWithFields().limit(8))
+                .map(seed -> Simulation.FIRST_SEED_WITH_MIRRORS + seed);
+    }
+
     @ParameterizedTest(name = "seed {0}")
-    @MethodSource({"seeds", "seedsWithFields", "seedsAskingFurther", "seedsByRoad"})
+    @MethodSource({"seeds", "seedsWithFields", "seedsAskingFurther", "seedsByRoad", "seedsWithMirrors"})
     void keepsEveryPromise(long seed) {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();
@@ -58,14 +62,15 @@ class SimulationTest {
                 .isPositive();
     }
 
-    /** Each case has several seeds, since a cluster with fewer than three boxes opens no mirror. */
-    @ParameterizedTest(name = "four seeds from {0}")
-    @ValueSource(longs = {0, 4, 8, Simulation.SEEDS_WITHOUT_FIELDS, Simulation.SEEDS_WITHOUT_FIELDS + 4})
-    void keepsEveryPromiseWhileMirrorsComeAndGo(long first) {
-        List<Simulation.Summary> summaries = LongStream.range(first, first + 4)
-                .mapToObj(seed -> new Simulation(Simulation.FIRST_SEED_WITH_MIRRORS + seed).run())
-                .toList();
-        assertThat(summaries).anyMatch(summary -> summary.placingsInMirrors() > 0 && summary.changeovers() > 0);
+    /** A cluster with fewer than three boxes opens no mirror, and seeds drift, so no single one is relied on. */
+    @Test
+    void inSomeSeedsQueriesChangeBetweenMirrorsAndParts() {
+        assertThat(seedsWithMirrors()
+                        .mapToObj(seed -> new Simulation(seed).run())
+                        .filter(summary -> summary.placingsInMirrors() > 0 && summary.changeovers() > 0)
+                        .limit(4)
+                        .count())
+                .isEqualTo(4);
     }
 
     @Test
