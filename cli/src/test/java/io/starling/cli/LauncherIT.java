@@ -48,6 +48,19 @@ class LauncherIT {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            node   | large | -XX:ActiveProcessorCount=2                         | 15
+            bench  | large | -XX:ActiveProcessorCount=2                         | 15
+            node   | large | -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1 | 35
+            node   | large | -XX:ActiveProcessorCount=1                         | 35
+            node   | small | -XX:ActiveProcessorCount=2                         | 35
+            """)
+    void theQuickCompilerInlinesLessOnlyWhereTheOptimizingOneSoonFollows(
+            String command, String size, String flags, String bytes) throws Exception {
+        flagsCountWhereverTheyAreGiven(command, size, flags, "C1MaxInlineSize", bytes);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"it's", "a\\b", "a\"b'c'"})
     void aValueKeepsItsBackslashesAndInnerQuotes(String value) throws Exception {
         var starling = new Program(folder);
