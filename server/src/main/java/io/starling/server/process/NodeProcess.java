@@ -88,6 +88,7 @@ public final class NodeProcess {
             publicPorts.get().listen(node.admin(), node.ports(), platform.watchdog(), platform.room());
             publicPorts.get().reportTo(node.admin());
         }
+        WarmUp.start(settings, platform.cores(), platform.heapBytes());
         LOG.info(
                 "Node {} of the cluster '{}' started {} TLS, with {} region hosts and the seeds {}. {}",
                 settings.name(),
