@@ -30,3 +30,6 @@ The design filled a second index when a source starts over. That is needless: a 
 
 A whole simulated cluster starts too few queries to earn a mirror at the usual price. So seeds from 300,000,000 on have their own limits, and most of their nearest queries want one of two tags. The earlier seeds keep their load.
 **The first 20 such seeds passed without any guest**, because the limits had gone to a way of starting nodes that the simulation does not use. The counter of placings showed that, and `SimulationTest` now requires guests and changeovers.
+
+With that mended, 225 runs of such seeds passed on three builds, 40 with only late writes and 15 through an upgrade. Mirrors took 27,000 queries in them, and 16,000 changed sides.
+With halved headings in `MemberRows`, 8 of 12 seeds fail. **With a district that has no edge, none of 12 does**, since only 15 results in them reached an edge. That certificate rests on the districts' own scripts.

@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /** For a node whose metrics nobody can read. It then loads none of the Prometheus library. */
-public final class NoMeters implements Meters {
+public class NoMeters implements Meters {
     @Override
     public DoubleConsumer counter(String name, String help, Map<String, String> labels) {
         return value -> {};

@@ -1,14 +1,13 @@
 package io.starling.cluster.sim;
 
 import com.google.common.util.concurrent.AtomicDouble;
-import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NoMeters;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /** The counters of all processes that a world has had, summed by name. It keeps no other metrics. */
-public final class Counters implements Meters {
+public final class Counters extends NoMeters {
     private final Map<String, AtomicDouble> totals = new HashMap<>();
 
     /** 0 if no process has had such a counter. */
@@ -19,20 +18,5 @@ public final class Counters implements Meters {
     @Override
     public DoubleConsumer counter(String name, String help, Map<String, String> labels) {
         return totals.computeIfAbsent(name, same -> new AtomicDouble())::addAndGet;
-    }
-
-    @Override
-    public DoubleConsumer gauge(String name, String help) {
-        return value -> {};
-    }
-
-    @Override
-    public Consumer<Map<String, Double>> gauges(String name, String help, String label) {
-        return values -> {};
-    }
-
-    @Override
-    public DoubleConsumer histogram(String name, String help) {
-        return value -> {};
     }
 }
