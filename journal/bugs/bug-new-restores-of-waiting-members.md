@@ -12,6 +12,6 @@
 
 A first try took a new version for the sign of a new report. Seed 56 of `MovingFleetTest` showed that the next car with an id can have the same one, so the place and the expiry count too.
 
-**What is left.** If a fence has changed in any way between two backups, and the later one is from during a wait that has since run out here, the object is a member once more, as the backup says. To tell a longer wait from other changes takes the fence's earlier version, which tables drop at different times.
+**What is left (K173).** If a fence has changed in any way between two backups, and the later one is from during a wait that has since run out here, the object is a member once more, as the backup says. To tell a longer wait from other changes takes the fence's earlier version, which tables drop at different times.
 
 **Tests.** In `RestoredBackupsTest`: `andNotIfThatWaitHasRunOutHereAfterTheSameReport`, `butAgainIfTheBackupsFenceWaitsLonger` and `aCarThatIsClaimedAndReleasedMeanwhileGoesToTheEndOfItsQueue`. Each failed before.

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -321,22 +322,39 @@ class RestoredBackupsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "K173: any new version of the fence counts as one that may wait longer",
+            withExceptions = AssertionError.class)
+    void norIfOnlyTheFencesShapeHasChanged() {
+        FenceOp.Builder wider = patientFence().get(0).toBuilder();
+        wider.getPutBuilder().setVersion(2).getCircleBuilder().setMeters(200);
+        restoreAfterTheWaitHasRunOut(wider.build());
+
+        assertThat(second.object("car").getVisitsList()).isEmpty();
+    }
+
+    @Test
     void butAgainIfTheBackupsFenceWaitsLonger() {
-        first.take(patientFence(), List.of(TestTable.parse(REPORT + "1 ttl_seconds:0.001")));
-        BackedUpTable.Backup earlier = first.backup();
         FenceOp.Builder longer = patientFence().get(0).toBuilder();
         longer.getPutBuilder().setVersion(2).setLeaveAfterSeconds(600);
-        first.take(List.of(longer.build()), List.of());
+        restoreAfterTheWaitHasRunOut(longer.build());
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    private void restoreAfterTheWaitHasRunOut(FenceOp change) {
+        first.take(patientFence(), List.of(TestTable.parse(REPORT + "1 ttl_seconds:0.001")));
+        BackedUpTable.Backup earlier = first.backup();
+        first.take(List.of(change), List.of());
+        BackedUpTable.Backup later = first.backup();
+        checkState(later.objects().get(0).getVisitsCount() == 1);
         second.restoreFences(earlier);
         second.restore(earlier);
         second.pass(30);
         checkState(second.object("car").getVisitsCount() == 0);
-        BackedUpTable.Backup later = first.backup();
 
         second.restoreFences(later);
         second.restore(later);
-
-        assertThat(second.object("car").getVisitsList()).hasSize(1);
     }
 
     @ParameterizedTest(name = "the backup has a mark's end under its id: {0}")
