@@ -12,6 +12,8 @@
 
 A first try took a new version for the sign of a new report. Seed 56 of `MovingFleetTest` showed that the next car with an id can have the same one, so the place and the expiry count too.
 
-**What is left (K173).** If a fence has changed in any way between two backups, and the later one is from during a wait that has since run out here, the object is a member once more, as the backup says. To tell a longer wait from other changes takes the fence's earlier version, which tables drop at different times.
+A second took any new version of the fence for one that waits longer, so a standby repeated visits after a change of shape. An edition now stores which backup last lengthened its wait, since tables drop the earlier edition at different times.
 
-**Tests.** In `RestoredBackupsTest`: `andNotIfThatWaitHasRunOutHereAfterTheSameReport`, `butAgainIfTheBackupsFenceWaitsLonger` and `aCarThatIsClaimedAndReleasedMeanwhileGoesToTheEndOfItsQueue`. Each failed before.
+**What is left (K173).** A visit from after the shared backup is taken if the fence has a new version, since that may be its cause. If the table has judged the same report itself, and the wait has run out, that visit is repeated. The backup does not say which version began it.
+
+**Tests.** In `RestoredBackupsTest`: `andNotIfThatWaitHasRunOutHereAfterTheSameReport`, `norIfOnlyTheFencesShapeHasChanged`, `butAgainIfTheBackupsFenceWaitsLonger` and `aCarThatIsClaimedAndReleasedMeanwhileGoesToTheEndOfItsQueue`. Each failed before.

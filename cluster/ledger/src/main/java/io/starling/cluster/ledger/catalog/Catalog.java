@@ -233,6 +233,12 @@ public final class Catalog {
         var edition = nextStored(known).setRow(bare(row));
         if (row.hasRestore()) {
             edition.setSource(row.getRestore().getBackup()).setPrecedesObjects(level >= Level.EIGHT && row.hasPut());
+            if (edition.getPrecedesObjects() && known != null) {
+                edition.setLengthenedBy(
+                        Edition.leaveAfterMicrosOf(row.getPut()) > known.leaveAfterMicros
+                                ? edition.getSource().getSnapshot()
+                                : known.lengthenedBy);
+            }
         }
         return new Edition(edition.build());
     }

@@ -40,6 +40,9 @@ public final class Edition {
     /** Whether a restore has put it, whose objects come after it. */
     public final boolean precedesObjects;
 
+    /** The snapshot of the last backup that has made the fence wait longer, or 0. */
+    public final long lengthenedBy;
+
     final long step;
     final long version;
     /** The backup that it is from. */
@@ -66,6 +69,7 @@ public final class Edition {
         row = stored.getRow().toByteArray();
         source = stored.hasSource() ? stored.getSource() : null;
         precedesObjects = stored.getPrecedesObjects();
+        lengthenedBy = stored.getLengthenedBy();
         graves = stored.getGraves();
         name = nameOf(stored.getRow());
         space = SpacePrefix.spaceOf(name);
@@ -75,9 +79,13 @@ public final class Edition {
         outline = shape == null ? Shape.noOutline() : shape.outline();
         filter = put.getFilter().getSerializedSize() == 0 ? null : new LabelFilter(put.getFilter());
         channel = put.getChannel().intern();
-        leaveAfterMicros = Math.round(put.getLeaveAfterSeconds() * 1e6);
+        leaveAfterMicros = leaveAfterMicrosOf(put);
         dwellMicros = put.hasDwellSeconds() ? Math.round(put.getDwellSeconds() * 1e6) : ObjectState.NEVER;
         cross = put.getCross();
+    }
+
+    static long leaveAfterMicrosOf(Fence put) {
+        return Math.round(put.getLeaveAfterSeconds() * 1e6);
     }
 
     static String nameOf(CommonRow row) {
@@ -158,6 +166,7 @@ public final class Edition {
                     .setStep(step)
                     .setSnapshot(snapshot)
                     .setPrecedesObjects(precedesObjects)
+                    .setLengthenedBy(lengthenedBy)
                     .setRow(CommonRow.parseFrom(row));
             if (isGraves()) {
                 stored.setGraves(graves);

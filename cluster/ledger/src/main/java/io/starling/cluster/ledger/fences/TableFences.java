@@ -407,6 +407,7 @@ public final class TableFences {
             for (Map.Entry<Edition, StoredVisit> visit : known) {
                 boolean holds = judge.object.isInside(visit.getKey(), judge.snapshot);
                 boolean hasNewRules = !testimony.own() && visit.getKey().isFromABackupAfter(testimony.sharedThrough());
+                boolean waitsLonger = !testimony.own() && visit.getKey().lengthenedBy > testimony.sharedThrough();
                 boolean isLater = !testimony.own() && visit.getValue().getSnapshot() > testimony.sharedThrough();
                 boolean matched = earlier == null
                         || visit.getKey().filter == null
@@ -415,15 +416,16 @@ public final class TableFences {
                 // run out.
                 boolean evenIfExpired = testimony.beginsVisits()
                         && hasItsReport
-                        && (hasNewRules
+                        && (waitsLonger
                                 || (restored && stored.getReported() > testimony.sharedThrough())
                                 || (isLater
                                         && (restored
                                                 || judge.hasOtherFix()
                                                 || !matched
+                                                || hasNewRules
                                                 || judge.isVisiting(visit.getKey()))));
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue(), evenIfExpired);
-                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && (isLater || hasNewRules)));
+                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && (isLater || waitsLonger)));
                 boolean changed = restored || (!continues && (begins || (decides && holds)));
                 // This table has ended that visit, and the next has only waited for the restore.
                 boolean isNext = testimony.beginsVisits()

@@ -306,25 +306,36 @@ class RestoredBackupsTest {
 
     @Test
     void andNotIfThatWaitHasRunOutHereAfterTheSameReport() {
+        assertThat(eventsOfAReportToBoth(List.of())).containsExactly("ENTER", "LEAVE");
+    }
+
+    private List<String> eventsOfAReportToBoth(List<FenceOp> changes) {
         first.take(patientFence(), List.of(TestTable.parse("id:'car' lon:9 lat:9 seq:1")));
         second.restoreFences(first.backup());
         second.restore(first.backup());
         List.of(first, second).forEach(each -> each.write(REPORT + "2 ttl_seconds:0.001"));
+        first.take(changes, List.of());
         BackedUpTable.Backup later = first.backup();
         second.pass(30);
 
         second.restoreFences(later);
         second.restore(later);
-
-        assertThat(second.steps.events)
-                .extracting(event -> event.getKind().name())
-                .containsExactly("ENTER", "LEAVE");
+        second.pass(30);
+        return second.steps.events.stream().map(event -> event.getKind().name()).toList();
     }
 
     @Test
     @ExpectedToFail(
-            value = "K173: any new version of the fence counts as one that may wait longer",
+            value = "K173: the table cannot tell whether the report or the fence's new version began the visit",
             withExceptions = AssertionError.class)
+    void evenIfTheBackupHasANewVersionOfTheFence() {
+        FenceOp.Builder wider = patientFence().get(0).toBuilder();
+        wider.getPutBuilder().setVersion(2).getCircleBuilder().setMeters(200);
+
+        assertThat(eventsOfAReportToBoth(List.of(wider.build()))).containsExactly("ENTER", "LEAVE");
+    }
+
+    @Test
     void norIfOnlyTheFencesShapeHasChanged() {
         FenceOp.Builder wider = patientFence().get(0).toBuilder();
         wider.getPutBuilder().setVersion(2).getCircleBuilder().setMeters(200);
