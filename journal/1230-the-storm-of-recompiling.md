@@ -1,6 +1,6 @@
 # The storm of recompiling
 
-**No flag ends the storm for free.** `PerMethodTrapLimit=1` halves the methods that an incident discards, costs no cores, and is kept (6e67c07d). Counting no branches ends the storm, and costs 0.9 cores in calm seconds.
+**No flag ends the storm for free.** `PerMethodTrapLimit=1` halves the methods that an incident discards, costs no cores, and is kept (6e67c07d). Counting no branches ends the traps, but costs 0.9 cores in calm seconds, and a rehearsal did better.
 
 ## What traps
 
@@ -47,6 +47,8 @@ With a limit of 1, a method that has trapped once keeps all its branches. Many d
 | A limit of 1 | 650, 1248, 851 | 5.2, 7.9, 6.3 | 11.2, 10.5, 10.6 | 3.5, 3.6, 3.2 | 1.12, 1.11, 1.09 |
 
 **The limit takes a third off the stale share, and hardly lightens the compilers.** The wrong guess was that halving the traps would halve their work, as it had seemed to on one small node.
+
+Counting no branches then had the longer p99 in all three pairs against a rehearsal at each node's start (33da1a46), which puts the rare branches into the counts. It was 1.4, 1.4 and 2.0% stale on d4ca8647, against 0.03, 1.4 and 0.3%, with p99s of 448 to 522 ms against 240 to 426. So branches stay counted. Neither build had the kept flags.
 
 ## What stands in the way
 
