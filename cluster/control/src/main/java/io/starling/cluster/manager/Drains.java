@@ -37,7 +37,9 @@ final class Drains {
 
     /** Why a drain of the member must not begin. A node that is silent now, or whose disk is, may be gone for good. */
     Optional<String> refusal(NodeRecord member, CutNews news) {
-        return refusal(member, news, rest(member)).or(() -> lackOfVotersToRestart(member, news));
+        return refusal(member, news, rest(member))
+                .or(() -> lackOfVotersToRestart(member, news))
+                .or(() -> lackOfHostsForMaps(member, answering(rest(member))));
     }
 
     /** Why just these members could not take over from it. */
@@ -100,7 +102,9 @@ final class Drains {
 
     /** Why a drain that has begun cannot end. A node that is silent is given the time to return. */
     Optional<String> obstacle(NodeRecord member, CutNews news) {
-        return obstacle(member, news, rest(member)).or(() -> lackOfVotersToRestart(member, news));
+        return obstacle(member, news, rest(member))
+                .or(() -> lackOfVotersToRestart(member, news))
+                .or(() -> lackOfHostsForMaps(member, rest(member)));
     }
 
     boolean isDrained(NodeRecord member, CutNews news, String leader, List<String> wantedVoters) {
@@ -200,6 +204,16 @@ final class Drains {
         return left < least
                 ? Optional.of("it takes %s, and the cluster has %s in service. Add a node first"
                         .formatted(needed, left == 0 ? "none" : left == 1 ? "one" : "two"))
+                : Optional.empty();
+    }
+
+    /** It names no map, since that belongs to a space. */
+    private Optional<String> lackOfHostsForMaps(NodeRecord member, List<NodeRecord> rest) {
+        List<NodeRecord> hosts =
+                rest.stream().filter(node -> node.getHosts() > 0).toList();
+        return member.getHosts() > 0 && planner.maps.hasMapBeyond(member, hosts)
+                ? Optional.of("it has a road map that no other node in service that may own regions can take,"
+                        + " as status shows. Add a node with room for the map first")
                 : Optional.empty();
     }
 

@@ -114,6 +114,20 @@ public final class MapPlanner {
                                 : Copies.LEAST));
     }
 
+    /** Whether the member has a map that none of these others has, or is going to get. */
+    public boolean hasMapBeyond(NodeRecord member, List<NodeRecord> others) {
+        List<Member> heirs = others.stream()
+                .map(node -> new Member(node, reports.apply(Configuration.name(node))))
+                .toList();
+        List<Long> held = reports.apply(Configuration.name(member)).getHeldList();
+        return new Catalog(configuration.maps())
+                .maps()
+                .filter(entry -> held.contains(entry.getFile().getHash()))
+                .map(entry -> Copies.of(entry.getFile(), heirs))
+                .anyMatch(copies ->
+                        copies.holders().isEmpty() && copies.lacking().stream().noneMatch(copies::isAwaited));
+    }
+
     /** Whether the member has yet to read or fetch a map that it can get. */
     public boolean isFetching(NodeRecord node) {
         var member = new Member(node, reports.apply(Configuration.name(node)));

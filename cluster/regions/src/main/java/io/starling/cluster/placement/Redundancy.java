@@ -116,7 +116,7 @@ final class Redundancy {
             if ((tile.copies.size() > needed || tile.any(copy -> !copy.keeps())) && tile.isSteady()) {
                 tile.copies.stream()
                         .filter(copy -> (tile.copies.size() > needed || !copy.keeps()) && isSafeWithout(copy))
-                        .filter(copy -> !copy.keeps() || !hasTheOnlyMap(copy))
+                        .filter(copy -> !hasTheOnlyMap(copy))
                         .min(Comparator.comparing(Copy::stays)
                                 .thenComparing(copy -> copy.share() > 0)
                                 .thenComparingDouble(copy ->

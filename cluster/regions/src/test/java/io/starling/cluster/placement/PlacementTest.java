@@ -122,6 +122,27 @@ class PlacementTest {
         assertThat(cluster.members.values()).allMatch(member -> member.busy > 0);
     }
 
+    @Test
+    void aDrainEndsOnlyOnceAnotherHostHasTakenOverTheRoadMap() {
+        var cluster = new ModelCluster(SEED, 4, 2);
+        cluster.traffic.city(0, 2e6, 1e5);
+        List<Member> all = List.copyOf(cluster.members.values());
+        all.subList(1, 4).forEach(member -> member.lackedMaps = Set.of(1L));
+        cluster.settle();
+
+        all.get(0).drain = Drain.FULL;
+        for (int step = 0; step < 600; step++) {
+            all.get(3).lackedMaps = step < 300 ? Set.of(1L) : Set.of();
+            cluster.step();
+            assertThat(hasAllMaps(cluster)).isTrue();
+        }
+        cluster.settle();
+
+        assertThat(hasAllMaps(cluster)).isTrue();
+        assertThat(cluster.regionsOf(all.get(0))).isEmpty();
+        assertThat(cluster.round.undrained()).isEmpty();
+    }
+
     private static boolean hasAllMaps(ModelCluster cluster) {
         return cluster.boxes().values().stream()
                 .allMatch(twins -> LongStream.of(1, 2)
