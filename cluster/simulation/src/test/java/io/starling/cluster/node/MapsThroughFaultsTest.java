@@ -317,6 +317,50 @@ class MapsThroughFaultsTest {
         assertThat(taxis.refusals).isEmpty();
     }
 
+    @Test
+    void theLastHostWithAMapIsNotDrained() {
+        start(5);
+        String holder = hostsOfFirstBox().get(0);
+        List<String> others = new ArrayList<>(cluster.names);
+        others.remove(holder);
+        String gateway = others.remove(0);
+        others.forEach(this::leaveRoomOnlyForSmallMaps);
+        assertThat(taxis.put(at(gateway), LARGE)).isEqualTo("done");
+
+        assertThat(cluster.drain(holder, DrainRequest.newBuilder().setNode(gateway))
+                        .getNodesList())
+                .allMatch(node -> node.getDrainObstacle().isEmpty());
+        assertThat(cluster.drain(holder, DrainRequest.newBuilder().setNode(holder))
+                        .getNodesList())
+                .filteredOn(node -> node.getName().equals(holder))
+                .singleElement()
+                .matches(node -> node.getDrainObstacle().contains("road map"));
+        world.runFor(millis(10_000));
+        assertThat(taxis.askAndCheck(at(holder))).containsExactly(hash(LARGE));
+    }
+
+    @ParameterizedTest(name = "{0} ms")
+    @ValueSource(ints = {150, 600})
+    void queriesWaitForALateHostWhoseTwinLacksTheMap(int lateMs) {
+        start(5);
+        List<String> hosts = hostsOfFirstBox();
+        String gateway = cluster.names.stream()
+                .filter(Predicate.not(hosts::contains))
+                .findFirst()
+                .orElseThrow();
+        leaveRoomOnlyForSmallMaps(hosts.get(1));
+        assertThat(taxis.put(at(gateway), LARGE)).isEqualTo("done");
+
+        world.network().hold(hosts.get(0), gateway);
+        for (int passed = 0; passed < lateMs; passed += 50) {
+            taxis.ask(at(gateway));
+            world.runFor(millis(50));
+        }
+        world.network().heal();
+
+        assertThat(taxis.check()).containsExactly(hash(LARGE));
+    }
+
     /** The operator takes the next step as soon as the cluster says that it may. Maps are far slower to fetch than the ledger. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})

@@ -21,7 +21,6 @@ import io.starling.cluster.wire.RegionMessage;
 import io.starling.model.Invariant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** The gateway's end of its sessions with one region host: the orders to send, and what the host has said of itself. */
@@ -52,8 +51,7 @@ public final class HostLink {
 
     public final HostDelay delay;
 
-    /** Until when it is taken to lack a road map, if it has ever refused a part for that. */
-    public OptionalLong lacksMapUntilNanos = OptionalLong.empty();
+    public final LackedMaps lackedMaps = new LackedMaps();
 
     /** An array of just this link, which nobody may change. */
     public final HostLink[] alone = {this};

@@ -24,6 +24,12 @@ public record Twins(Box box, List<Route> routes) {
         return best;
     }
 
+    /** Those that pass the test, or null if none does. */
+    public @Nullable Twins only(Predicate<Route> test) {
+        List<Route> passed = routes.stream().filter(test).toList();
+        return passed.isEmpty() ? null : new Twins(box, passed);
+    }
+
     /** Whether every query belongs in this region while no host is avoided. */
     public boolean alwaysChooses(Route route) {
         for (Route other : routes) {

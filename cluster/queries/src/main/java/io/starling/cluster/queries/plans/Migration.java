@@ -98,6 +98,10 @@ final class Migration {
         }
         Plan plan = table.plan(part);
         Route refuge = homeOf(plan, route, nowNanos);
+        if (plan.search.byRoad && route.isServing() && route.equals(refuge)) {
+            // Its twins may lack the map, and yet take the other parts.
+            return;
+        }
         route.fleeing = !route.isServing()
                 || (refuge != null && refuge.link.hasRoom() && refuge.link.delay.outruns(route.link.delay, nowNanos));
         if (route.fleeing && (plan.isPlaced() || !plan.queuedToPlace)) {
@@ -154,7 +158,7 @@ final class Migration {
     /** Null if the map no longer has the box. */
     private @Nullable Route homeOf(Plan plan, Route route, long nowNanos) {
         Twins twins = hosts.map().twinsOf(route.box);
-        return twins == null ? null : twins.choose(plan.salt, nowNanos);
+        return twins == null ? null : plan.among(twins, nowNanos).choose(plan.salt, nowNanos);
     }
 
     private boolean canLeave(Plan plan, Route route, @Nullable Route home, long nowNanos) {
@@ -170,7 +174,7 @@ final class Migration {
         boolean ready = !boxes.isEmpty();
         for (Twins twins : boxes) {
             if (twins.box().overlaps(route.box)) {
-                ready &= canTakeOver(plan, route, twins.choose(plan.salt, nowNanos), nowNanos);
+                ready &= canTakeOver(plan, route, plan.among(twins, nowNanos).choose(plan.salt, nowNanos), nowNanos);
             }
         }
         return ready;

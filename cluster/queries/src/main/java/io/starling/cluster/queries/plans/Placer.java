@@ -316,10 +316,11 @@ final class Placer {
             return present;
         }
         long now = env.nanos();
-        Route chosen = twins.choose(plan.salt, now);
+        Twins able = plan.among(twins, now);
+        Route chosen = able.choose(plan.salt, now);
         if (present != null && present.isServing() && !chosen.link.delay.outruns(present.link.delay, now)) {
             return present;
         }
-        return plan.isAwaited() ? twins.quickerThan(chosen, now) : chosen;
+        return plan.isAwaited() ? able.quickerThan(chosen, now) : chosen;
     }
 }

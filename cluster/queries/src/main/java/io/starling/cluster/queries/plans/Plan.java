@@ -3,6 +3,7 @@ package io.starling.cluster.queries.plans;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.queries.hosts.HostLink;
+import io.starling.cluster.queries.hosts.Twins;
 import io.starling.cluster.timeline.Reported;
 import io.starling.model.Invariant;
 import io.starling.model.geo.Box;
@@ -168,6 +169,13 @@ public abstract class Plan {
     /** Whether a call waits for its first result. It then goes before standing queries, and to the quicker twin. */
     protected boolean isAwaited() {
         return once;
+    }
+
+    /** Those of the twins that it may go to: not one that lacks its map, while another may have it. */
+    final Twins among(Twins twins, long nowNanos) {
+        Twins able =
+                search.byRoad ? twins.only(twin -> !twin.link.lackedMaps.likelyInclude(search.map, nowNanos)) : null;
+        return able == null ? twins : able;
     }
 
     /** What it takes in memory. */

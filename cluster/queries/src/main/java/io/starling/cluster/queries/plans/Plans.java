@@ -189,7 +189,8 @@ public final class Plans implements Hosts.Listener {
         for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
             Route route = table.route(part);
             Twins twins = route.isServing() ? hosts.map().twinsOf(route.box) : null;
-            Route quicker = twins == null ? route : twins.quickerThan(route, env.nanos());
+            Route quicker =
+                    twins == null ? route : plan.among(twins, env.nanos()).quickerThan(route, env.nanos());
             if (!quicker.equals(route)) {
                 publisher.relocate(plan, quicker, Upset.RESCUED);
                 return;

@@ -7,7 +7,6 @@ import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +126,9 @@ final class Resting {
         Trouble trouble = noteTrouble(plan, cause, route, load, nowNanos);
         Twins twins = hosts.map().twinsOf(route.box);
         if (twins != null && trouble.restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
-            Route twin = twins.find(
-                    other -> !other.equals(route) && other.link.takeTime(trouble.load, Strain.Fill.AMPLE, nowNanos));
+            Route twin = plan.among(twins, nowNanos)
+                    .find(other ->
+                            !other.equals(route) && other.link.takeTime(trouble.load, Strain.Fill.AMPLE, nowNanos));
             if (twin != null) {
                 publisher.relocate(plan, twin, Upset.RESTED);
                 return;
@@ -181,17 +181,17 @@ final class Resting {
         return plan.trouble;
     }
 
-    /** A host that is new lacks the map for all its parts, so this is no relapse. */
+    /** A host that is new lacks the map for all its parts, so this is no relapse. A late twin is better than none. */
     private boolean goesToTwinWithMap(Plan plan, Route route, long nowNanos) {
-        route.link.lacksMapUntilNanos = OptionalLong.of(nowNanos + LEAST_RELAPSE_NANOS);
+        route.link.lackedMaps.onRefusal(plan.search.map, nowNanos);
         Twins twins = hosts.map().twinsOf(route.box);
-        Route twin = twins == null
+        Twins left = twins == null
                 ? null
-                : twins.find(other -> nowNanos - other.link.lacksMapUntilNanos.orElse(nowNanos) >= 0);
-        if (twin != null) {
-            publisher.relocate(plan, twin, Upset.RESTED);
+                : twins.only(other -> !other.link.lackedMaps.certainlyInclude(plan.search.map, nowNanos));
+        if (left != null) {
+            publisher.relocate(plan, plan.among(left, nowNanos).choose(plan.salt, nowNanos), Upset.RESTED);
         }
-        return twin != null;
+        return left != null;
     }
 
     private void rest(Plan plan, Trouble trouble) {
@@ -211,7 +211,8 @@ final class Resting {
         boolean open = true;
         Strain.Fill fill = trouble.fill(nowNanos);
         double load = trouble.presumedLoad(nowNanos);
-        for (Twins twins : hosts.map().tile(plan.boxesNeeded())) {
+        for (Twins all : hosts.map().tile(plan.boxesNeeded())) {
+            Twins twins = plan.among(all, nowNanos);
             Route route = twins.choose(plan.salt, nowNanos);
             boolean troubled = trouble.cause == Cause.HOST_TIME
                     && trouble.route != null

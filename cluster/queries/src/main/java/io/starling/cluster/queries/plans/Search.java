@@ -82,6 +82,9 @@ public final class Search {
     final boolean counts;
     final boolean byRoad;
 
+    /** The road map, as the hosts are told it. */
+    final String map;
+
     /** As {@link Extent#isPlain}. */
     final boolean isPlain;
 
@@ -105,6 +108,7 @@ public final class Search {
                 query.getNearest().hasWithin() ? Polygons.of(query.getNearest().getWithin()) : null;
         confinesBytes = confines == null ? ByteString.EMPTY : confines.toBytes();
         byRoad = query.getNearest().hasRoad();
+        map = query.getNearest().getRoad().getMap();
         isPlain = Extent.isPlain(query);
         byIds = query.hasIds() ? query : null;
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
