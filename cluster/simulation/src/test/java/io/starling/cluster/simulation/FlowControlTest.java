@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 /** A Java client writes more to three nodes than some link carries. Its writes are removals, which make no feeds. */
 class FlowControlTest {
     private static final int WRITES_PER_SECOND = 20_000;
+    private static final int WRITES_PER_TICK = WRITES_PER_SECOND / 100;
     private static final int ID_BYTES = 64;
 
     /** Each link between nodes takes a third of the writes, so it needs over 3.4 Mbit/s. */
@@ -40,6 +41,9 @@ class FlowControlTest {
 
     /** How far the last fresh cut held pongs back. */
     private long doubtNanos;
+
+    /** When some car's last report was last given up. */
+    private long droppedNanos;
 
     /** Unless it is 0, the writes are reports of so many cars, whose tags are as long as the ids were. */
     private int cars;
@@ -148,10 +152,7 @@ class FlowControlTest {
         cars = 5000;
         keepsTags = true;
         write(client, 1);
-        narrowAll(NARROW_MBIT);
-        write(client, 4);
-        assertThat(outcomes).containsKey(Outcome.REFUSED);
-        narrowAll(100);
+        dropLastReportsInAnOverload(client);
 
         sendsTags = false;
         write(client, 1);
@@ -185,7 +186,7 @@ class FlowControlTest {
     void orUntilTheTimeForARetryIsOver() {
         dropTagsInAnOverload();
         staleCuts.clear();
-        world.runFor(millis(9_500));
+        world.runFor(droppedNanos + millis(9_500) - world.nanos());
         assertThat(staleCuts).containsOnly(true);
         world.runFor(millis(2_000));
         assertThat(staleCuts).endsWith(false);
@@ -194,11 +195,33 @@ class FlowControlTest {
     private StarlingClient dropTagsInAnOverload() {
         StarlingClient client = connect(Duration.ZERO);
         cars = 5000;
+        dropLastReportsInAnOverload(client);
+        return client;
+    }
+
+    /**
+     * The last reports of all cars come at once, and would take the links over twice as long as a client waits in an overload. So some are
+     * dropped, whichever it prefers. The links widen only after that.
+     */
+    private void dropLastReportsInAnOverload(StarlingClient client) {
         narrowAll(NARROW_MBIT);
         write(client, 4);
         assertThat(outcomes).containsKey(Outcome.REFUSED);
+
+        narrowAll(NARROW_MBIT / 2);
+        List<Outcome> last = new ArrayList<>();
+        for (int reports = 0; reports < cars; reports += WRITES_PER_TICK) {
+            client.write(nextWrites(), results -> {
+                for (int i = 0; i < results.size(); i++) {
+                    last.add(results.outcome(i));
+                    droppedNanos = results.outcome(i) == Outcome.REFUSED ? world.nanos() : droppedNanos;
+                }
+            });
+        }
+        assertThat(world.runUntil(() -> last.contains(Outcome.REFUSED), millis(2000)))
+                .isTrue();
         narrowAll(100);
-        return client;
+        assertThat(world.runUntil(() -> last.size() == cars, millis(2000))).isTrue();
     }
 
     @Test
@@ -289,22 +312,9 @@ class FlowControlTest {
         outcomes.clear();
         staleCuts.clear();
         longestNanos = 0;
-        byte[] id = new byte[ID_BYTES / 2];
         for (int tick = 0; tick < 100 * seconds; tick++) {
-            var buffer = new WriteBuffer();
-            for (int i = 0; i < WRITES_PER_SECOND / 100; i++) {
-                (keepsTags ? new SplittableRandom(seq % cars) : world.random()).nextBytes(id);
-                String text = HexFormat.of().formatHex(id);
-                if (cars == 0) {
-                    buffer.add(Writes.remove(text, 1).build());
-                } else if (sendsTags) {
-                    buffer.update("car-" + ++seq % cars, seq, 13, 52).tags(List.of(text));
-                } else {
-                    buffer.update("car-" + ++seq % cars, seq, 13, 52);
-                }
-            }
             long dueNanos = world.nanos();
-            client.write(buffer, results -> {
+            client.write(nextWrites(), results -> {
                 longestNanos = Math.max(longestNanos, world.nanos() - dueNanos);
                 for (int i = 0; i < results.size(); i++) {
                     outcomes.merge(results.get(i).isApplied() ? Outcome.APPLIED : results.outcome(i), 1, Integer::sum);
@@ -312,5 +322,22 @@ class FlowControlTest {
             });
             world.runFor(millis(10));
         }
+    }
+
+    private WriteBuffer nextWrites() {
+        byte[] id = new byte[ID_BYTES / 2];
+        var buffer = new WriteBuffer();
+        for (int i = 0; i < WRITES_PER_TICK; i++) {
+            (keepsTags ? new SplittableRandom(seq % cars) : world.random()).nextBytes(id);
+            String text = HexFormat.of().formatHex(id);
+            if (cars == 0) {
+                buffer.add(Writes.remove(text, 1).build());
+            } else if (sendsTags) {
+                buffer.update("car-" + ++seq % cars, seq, 13, 52).tags(List.of(text));
+            } else {
+                buffer.update("car-" + ++seq % cars, seq, 13, 52);
+            }
+        }
+        return buffer;
     }
 }

@@ -501,6 +501,18 @@ class FailedWritesTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a first word that comes before the finds makes results stale for some milliseconds",
+            withExceptions = AssertionError.class)
+    void notEvenBetweenTwoSteps() {
+        for (int awayMs : List.of(600, 610, 620, 630)) {
+            Senders senders = returnWithRefusals(awayMs);
+            assertThat(senders.world.runUntil(senders::isStaleNow, millis(1000)))
+                    .isFalse();
+        }
+    }
+
     private Senders returnWithRefusals(int awayMs) {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));

@@ -136,14 +136,20 @@ final class Senders {
         return reply.get(0);
     }
 
+    boolean isStaleNow() {
+        return timeline.isStale(
+                SpacePrefix.DEFAULT,
+                timeline.newest(),
+                nodes.ports(bystander).writes().nanos());
+    }
+
     /** Returns whether results were stale after each step. */
     List<Boolean> run(int forMs, Runnable beforeEachStep) {
         List<Boolean> marks = new ArrayList<>();
         for (int ms = 0; ms < forMs; ms += STEP_MS) {
             beforeEachStep.run();
             world.runFor(millis(STEP_MS));
-            long nowNanos = nodes.ports(bystander).writes().nanos();
-            stale = timeline.isStale(SpacePrefix.DEFAULT, timeline.newest(), nowNanos);
+            stale = isStaleNow();
             marks.add(stale);
         }
         return marks;
