@@ -9,7 +9,9 @@ import io.starling.cluster.queries.mirrors.MirrorLimits;
 import io.starling.cluster.wire.LateSpot;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -101,6 +103,31 @@ final class MirrorsTest {
         assertThat(parts()).isGreaterThanOrEqualTo(RIDERS);
         assertThat(installs).allMatch(seen -> seen.install().nearest);
         assertThat(subscriber.progressesWithStaleness).isZero();
+    }
+
+    @ParameterizedTest(name = "eager {0}")
+    @ValueSource(booleans = {false, true})
+    void guestsWhosePartsWouldNotFitRestAndTheirStreamGoesOn(boolean eager) {
+        rig = Rig.withMirrors(1, OBJECTS, 4 << 20, new MirrorLimits(0, 40_000));
+        CheckingSubscriber subscriber = mirrored(eager);
+        subscriber.checksOneIn = 10;
+        for (int i = 0; i < 5 * RIDERS; i++) {
+            subscriber.watch("q" + i, wanting("odd", MIDDLE, 4), false, 0);
+            rig.world.runFor(millis(1));
+        }
+        await(subscriber::allFresh, 500);
+        assertThat(subscriber.errors).isEmpty();
+
+        giveTag(OBJECTS, "odd");
+        rig.world.runFor(millis(2000));
+        assertThat(subscriber.ending).isEmpty();
+        assertThat(rig.status.getRestingQueries()).isBetween(RIDERS, 5 * RIDERS - 1);
+        assertThat(subscriber.allFresh()).isFalse();
+
+        for (int i = 0; i < 3 * RIDERS; i++) {
+            subscriber.unwatch("q" + i);
+        }
+        await(subscriber::allFresh, 9000);
     }
 
     @Test
@@ -303,6 +330,30 @@ final class MirrorsTest {
 
         await(subscriber::allFresh, 1000);
         assertThat(installs).anyMatch(seen -> !seen.install().nearest && seen.install().since == 0);
+    }
+
+    /** Each round that it takes holds up all its guests. */
+    @Test
+    void aSourceMovesAllItsPartsAtOnceAndStartsOverInOneRound() {
+        rig.withTwins();
+        CheckingSubscriber subscriber = mirrored(true);
+        Set<Long> rounds = new HashSet<>();
+        rig.world.network().tap((from, to, message) -> {
+            for (Installs.Seen seen : Installs.in(message)) {
+                if (!seen.install().nearest) {
+                    installs.add(seen);
+                    rounds.add(rig.snapshot);
+                }
+            }
+            return Installs.in(message).isEmpty() ? message : Installs.rewritten(message, MirrorsTest::forgetSince);
+        });
+
+        rig.swapShares();
+        rig.world.runFor(millis(5000));
+
+        assertThat(installs).as("four that try to go on, and four anew").hasSize(8);
+        assertThat(rounds).hasSize(2);
+        assertThat(subscriber.behindMicros()).isLessThan(50_000);
     }
 
     @Test

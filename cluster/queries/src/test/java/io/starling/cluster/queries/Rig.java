@@ -217,6 +217,13 @@ final class Rig {
         publishView();
     }
 
+    /** Makes the regions that stand by serve, and the others stand by. */
+    void swapShares() {
+        regions.replaceAll((id, region) ->
+                region.toBuilder().setShare(region.getShare() == 0 ? 1 : 0).build());
+        publishView();
+    }
+
     /** The host's clock shows its next few frames to take 200 ms each, as though its queries did. */
     void strain(String host, int frames) {
         slowFrames.put(host, frames);

@@ -37,6 +37,9 @@ final class Placer {
     final Mirrors mirrors;
     final Changeover changeover;
 
+    /** Takes a waiting plan that was let in with a mirror's help, and whose parts would overdraw its room. */
+    private final Consumer<Plan> onLackOfRoom;
+
     private final Env env;
     private final Hosts hosts;
     private final Timeline timeline;
@@ -45,7 +48,8 @@ final class Placer {
     private final Expeditions expeditions = new Expeditions();
     private final Parts.Router router = this::routeFor;
 
-    Placer(Env env, Hosts hosts, Timeline timeline, Commons commons) {
+    Placer(Env env, Hosts hosts, Timeline timeline, Commons commons, Consumer<Plan> onLackOfRoom) {
+        this.onLackOfRoom = onLackOfRoom;
         reach = new Reach(commons);
         backlogs = new Backlogs(commons);
         this.env = env;
@@ -178,6 +182,13 @@ final class Placer {
             queue.onPlaced(plan);
             return;
         }
+        // As for a large query, since their merges will grow too.
+        if (plan.homeless && !plan.audience.room().fits((boxes.size() - 1L) * plan.search.partBytes, true)) {
+            queue.onPlaced(plan);
+            onLackOfRoom.accept(plan);
+            return;
+        }
+        plan.homeless = false;
         parts.fit(plan, boxes, routes);
         queue.onPlaced(plan);
         for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
@@ -215,6 +226,7 @@ final class Placer {
         if (plan.mirror != null) {
             plan.mirror.guests.remove(plan);
             plan.mirror = null;
+            plan.homeless = !plan.once;
             plan.floor = Math.max(plan.floor, plan.exactAt);
         }
     }
@@ -306,12 +318,29 @@ final class Placer {
             plan.exactAt = 0;
             plan.pieceBytes = 0;
             backlogs.clear(plan);
-            firstResults.start(plan);
+            startWhole(plan);
         }
     }
 
-    /** A part stays where it is unless it must leave. {@link Migration} takes it where it belongs. */
+    /** A mirror that has been filled before is known to be small, and all its guests wait. */
+    private void startWhole(Plan area) {
+        if (area instanceof MirrorSource source && source.exactThrough() != 0) {
+            for (int part = area.firstPart; part != NONE; part = table.next(part)) {
+                parts.send(part);
+            }
+        } else {
+            firstResults.start(area);
+        }
+    }
+
+    /**
+     * A part stays where it is unless it must leave. {@link Migration} takes it where it belongs. A mirror's source goes there
+     * with all its parts at once, since each move may start it over.
+     */
     private Route routeFor(Plan plan, Twins twins, @Nullable Route present) {
+        if (plan instanceof MirrorSource) {
+            return twins.choose(plan.salt, env.nanos());
+        }
         if (present != null && present.isServing() && !present.link.isAvoided()) {
             return present;
         }

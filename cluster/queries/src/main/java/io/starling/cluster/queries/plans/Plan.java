@@ -102,6 +102,9 @@ public abstract class Plan {
 
     int seat;
 
+    /** It has left a mirror, and has yet to find room for its parts. It keeps that for one meanwhile. */
+    boolean homeless;
+
     /** How far a nearest query's boxes were chosen to reach, and how far they should if it were placed now. */
     double reachMeters;
 
@@ -287,7 +290,7 @@ public abstract class Plan {
 
     /** Charges what it takes now, at the gateway and at its hosts. A piece of an area is on its way, and then there. */
     final void charge() {
-        long copies = mirror == null ? parts : 1;
+        long copies = mirror != null || homeless ? 1 : parts;
         long bytes = search.heapBytes() + keptBytes() + copies * search.partBytes + 2 * areaBytes;
         charge(state() == State.IDLE ? 0 : bytes);
     }

@@ -64,7 +64,7 @@ public final class Plans implements Hosts.Listener {
         searches = new Searches();
         this.hosts = hosts;
         this.timeline = timeline;
-        placer = new Placer(env, hosts, timeline, commons);
+        placer = new Placer(env, hosts, timeline, commons, this::onLackOfRoom);
         table = placer.table;
         reach = placer.reach;
         migration = new Migration(env, hosts, placer);
@@ -145,6 +145,7 @@ public final class Plans implements Hosts.Listener {
         }
         plan.floor = timeline.newest();
         plan.toldCount = -1;
+        plan.homeless = false;
         placer.enqueue(plan);
         plan.charge();
     }
@@ -382,6 +383,10 @@ public final class Plans implements Hosts.Listener {
             case WHOLE, UNFINISHED, AWAITING_PULL, PUT_OFF ->
                 giveWay(placer.snapshots.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);
         }
+    }
+
+    private void onLackOfRoom(Plan plan) {
+        resting.setAsideForMemory(plan, env.nanos());
     }
 
     private void giveWay(int part, Resting.Cause cause, double load) {

@@ -39,6 +39,7 @@ final class Resting {
         HOST_MEMORY("%s has no memory for more queries."),
         HOST_MAP("%s does not have the map yet."),
         HOST_LATE("%s is too far behind."),
+        GATEWAY_MEMORY("The gateway has no memory for the parts of this query."),
         GATEWAY_TIME("The gateway is short of time, and this is among its dearest queries.");
 
         private final String words;
@@ -52,7 +53,7 @@ final class Resting {
     static final class Trouble {
         private final Cause cause;
 
-        /** Null for the guest of a mirror. */
+        /** Null for a plan that had no parts. */
         private final @Nullable Route route;
 
         private final double load;
@@ -142,6 +143,11 @@ final class Resting {
         if (publisher.interrupt(guest, Upset.RESTED)) {
             rest(guest, noteTrouble(guest, Cause.GATEWAY_TIME, null, load, nowNanos));
         }
+    }
+
+    /** Takes a plan that is waiting to be placed. */
+    void setAsideForMemory(Plan plan, long nowNanos) {
+        rest(plan, noteTrouble(plan, Cause.GATEWAY_MEMORY, null, 0, nowNanos));
     }
 
     /** @param load the share of the gateway's thread that is taken */
