@@ -1,6 +1,6 @@
 # Mirrors for scarce tags
 
-This is a design, and nothing of it is built. **A gateway follows all objects with a scarce tag as one area, keeps them in a `RegionIndex` of its own, and answers from there every nearest query that needs the tag.** That copy is a *mirror*, and those queries are its *guests*. They have no parts, merge, reach or widening, and a move costs no message.
+This is the design. [1200](1200-one-balance-opens-and-closes-a-mirror.md) says what was built. **A gateway follows all objects with a scarce tag as one area, keeps them in a `RegionIndex` of its own, and answers from there every nearest query that needs the tag.** That copy is a *mirror*, and those queries are its *guests*. They have no parts, merge, reach or widening, and a move costs no message.
 
 It should make `mixed` 30709 fresh, on about 19.5 cores. **It will not reach the target of 16, and it does nothing for `shortage` or `gates`.**
 
