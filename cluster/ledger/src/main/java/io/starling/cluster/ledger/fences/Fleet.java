@@ -26,6 +26,9 @@ public interface Fleet {
 
     Traits traits(int slot);
 
+    /** Whether its report had expired by the time that it applied. */
+    boolean cameExpired(int slot);
+
     /** Whether a restore has given it its state from the edition's backup, or from a later one. */
     boolean hasBackupOf(int slot, Edition edition);
 

@@ -426,12 +426,12 @@ final class Judge {
         judge(reported, millis, edition -> false);
     }
 
-    /** The same after a change that has left its report alone. A fence that it awaits only lets it go, if the change says so. */
+    /** The same after a change that has left its report alone. A fence that it awaits heeds only its filter. */
     void judgeRelabelled(Traits earlier) {
         judge(
                 false,
                 snapshot / 1000,
-                edition -> object.awaits(edition, restoreEnds) && !object.hasCeasedToMatch(edition, earlier));
+                edition -> object.awaits(edition, restoreEnds) && !object.isDecidedByFilter(edition, earlier));
     }
 
     private void judge(boolean reported, long millis, Predicate<Edition> awaited) {
@@ -577,11 +577,6 @@ final class Judge {
         return before.expires != object.state.expires
                 || before.lonE7 != object.state.lonE7
                 || before.latE7 != object.state.latE7;
-    }
-
-    /** By the report that the object had before it was read again. */
-    boolean wasWithin(Edition edition) {
-        return wasPlaced && before.expires > snapshot && object.contains(edition, before.lonE7, before.latE7);
     }
 
     boolean isVisiting(Edition edition) {

@@ -51,9 +51,13 @@ final class Subject {
                         || (assumed == null ? fleet.matches(slot, edition.filter) : assumed.test(edition.filter)));
     }
 
-    /** Whether it has passed the filter with these traits, and no longer does. */
-    boolean hasCeasedToMatch(Edition edition, Traits earlier) {
-        return edition.filter != null && !matches(edition) && earlier.matcher().test(edition.filter);
+    /** Whether it has ceased to pass the filter, or has come to pass that of a fence which it may just have left here. */
+    boolean isDecidedByFilter(Edition edition, Traits earlier) {
+        if (edition.filter == null) {
+            return false;
+        }
+        boolean passed = earlier.matcher().test(edition.filter);
+        return passed != matches(edition) && (passed || edition.serial != edition.fence);
     }
 
     /** Whether the restore that has put the fence has yet to come to it, and may replace its report. */

@@ -421,20 +421,14 @@ public final class TableFences {
                                 || (isLater
                                         && (restored
                                                 || judge.hasOtherFix()
+                                                || fleet.cameExpired(slot)
                                                 || !matched
                                                 || hasNewRules
                                                 || judge.isVisiting(visit.getKey()))));
                 boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue(), evenIfExpired);
                 boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && (isLater || waitsLonger)));
                 boolean changed = restored || (!continues && (begins || (decides && holds)));
-                // This table has ended that visit, and the next has only waited for the restore.
-                boolean isNext = testimony.beginsVisits()
-                        && hasNewRules
-                        && !isLater
-                        && holds
-                        && matched
-                        && judge.wasWithin(visit.getKey());
-                boolean begun = (ended || (changed && wasHere && !isNext))
+                boolean begun = (ended || (changed && wasHere))
                         && judge.reenter(visit.getKey(), visit.getValue(), evenIfExpired, exported);
                 boolean adds = continues ? holds : restored && !wasHere;
                 if (adds || begun || testimony.dates()) {

@@ -67,6 +67,12 @@ final class TableFleet implements Fleet {
     }
 
     @Override
+    public boolean cameExpired(int slot) {
+        ObjectRecord record = table.pages.record(slot);
+        return !record.isPresent(record.applied());
+    }
+
+    @Override
     public boolean hasBackupOf(int slot, Edition edition) {
         Provenance from = new LabelDraft(table.labels(slot)).provenance;
         return edition.isFromAnyOf(from.sources) || edition.isFromAnyOf(from.seenIn);

@@ -336,6 +336,45 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void butItBeginsIfThatReportCameHereAfterItsExpiry() {
+        first.take(patientFence(), List.of(TestTable.parse("id:'car' lon:9 lat:9 seq:1")));
+        second.restoreFences(first.backup());
+        second.restore(first.backup());
+        String report = REPORT + "2 ttl_seconds:1 fix_time:" + first.steps.rows.snapshot / 1000;
+        first.write(report);
+        first.pass(3);
+        second.write(report);
+        checkState(first.object("car").getVisitsCount() == 1
+                && second.object("car").getVisitsCount() == 0);
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getVisitsList()).hasSize(1);
+    }
+
+    @Test
+    void aVisitThatAMovedFenceHasKeptKeepsItsPlace() {
+        first.take(patientFence(), List.of(TestTable.parse(REPORT + 1)));
+        first.write("id:'car' lon:9 lat:2 seq:2");
+        BackedUpTable.Backup earlier = first.backup();
+        FenceOp.Builder moved = patientFence().get(0).toBuilder();
+        moved.getPutBuilder().setVersion(2).getCircleBuilder().setLon(9);
+        first.take(List.of(moved.build()), List.of());
+        first.write();
+        second.restoreFences(earlier);
+        second.restore(earlier);
+        second.pass(30);
+        checkState(second.object("car").getVisitsCount() == 0);
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.restore(later);
+
+        assertThat(second.object("car").getVisits(0).getSnapshot())
+                .isLessThan(earlier.id().getSnapshot());
+    }
+
+    @Test
     void norIfOnlyTheFencesShapeHasChanged() {
         FenceOp.Builder wider = patientFence().get(0).toBuilder();
         wider.getPutBuilder().setVersion(2).getCircleBuilder().setMeters(200);
@@ -479,6 +518,44 @@ class RestoredBackupsTest {
                 .singleElement()
                 .extracting(StoredVisit::getSnapshot, LONG)
                 .isGreaterThan(later.id().getSnapshot());
+    }
+
+    @Test
+    void soDoesOneThatHasJoinedItInBothClusters() {
+        first.take(queueOfFreeCars(1, 1), List.of(TestTable.parse("id:'car' lon:9 lat:9 seq:1")));
+        second.restoreFences(first.backup());
+        second.restore(first.backup());
+        List.of(first, second).forEach(each -> each.write(REPORT + 2));
+        first.take(queueOfFreeCars(2, 1), List.of());
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.write(claim("a"));
+        second.write(release("a"));
+        second.restore(later);
+
+        assertThat(second.object("car").getVisits(0).getSnapshot())
+                .isGreaterThan(later.id().getSnapshot());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K139: a release enters a moved fence at the place that the restore will replace",
+            withExceptions = AssertionError.class)
+    void andEntersNoQueueThatHasMovedToItsOldPlace() {
+        first.take(queueOfFreeCars(1, 9), List.of(TestTable.parse(REPORT + 1)));
+        second.restoreFences(first.backup());
+        second.restore(first.backup());
+        first.write("id:'car' lon:5 lat:5 seq:2");
+        first.take(queueOfFreeCars(2, 1), List.of());
+        BackedUpTable.Backup later = first.backup();
+
+        second.restoreFences(later);
+        second.write(claim("a"));
+        second.write(release("a"));
+        second.restore(later);
+
+        assertThat(second.steps.events).isEmpty();
     }
 
     @ParameterizedTest(name = "the file has the car: {0}")
