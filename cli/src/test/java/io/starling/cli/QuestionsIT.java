@@ -43,8 +43,9 @@ class QuestionsIT extends EndToEnd {
         String address = "127.0.0.1:" + starling.port;
         starling.run("up --nodes 2 --dir cluster --port " + starling.port);
         BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+        // A watch that leaves a stalled gateway for the other gets a new id.
         try (var client = StarlingClient.connect(
-                ClientOptions.servers(address).name("dispatch").timeout(Duration.ofSeconds(60)))) {
+                ClientOptions.servers(address).pinned(true).name("dispatch").timeout(Duration.ofSeconds(60)))) {
             client.watch("escort", Queries.nearestTo("car-1", 5).build(), new WatchListener() {
                 @Override
                 public void onResult(StandingQuery query, Changes changes) {

@@ -6,6 +6,7 @@ import io.starling.api.v1.InitRequest;
 import io.starling.cli.remote.NodeCaller;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.client.StarlingException;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Retention;
@@ -106,7 +107,23 @@ final class FixtureNode implements AutoCloseable {
         return export(client);
     }
 
+    /** A node that has been starved for a moment refuses an export, as it should, so this asks again. */
     static ExportPart export(StarlingClient client) throws InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            try {
+                return exportOnce(client);
+            } catch (StarlingException e) {
+                if (!String.valueOf(e.getMessage()).contains("has not reached a majority")
+                        || System.nanoTime() - deadline > 0) {
+                    throw e;
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private static ExportPart exportOnce(StarlingClient client) throws InterruptedException {
         var all = ExportPart.newBuilder();
         try (var export = client.export()) {
             for (ExportPart part = export.next(); part != null; part = export.next()) {
