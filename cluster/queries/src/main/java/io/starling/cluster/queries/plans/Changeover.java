@@ -78,7 +78,8 @@ final class Changeover {
             Mirror mirror = mirrors.all.get(i);
             if (mirror.isClosed()) {
                 unfinished |= empty(mirror, publisher);
-            } else if (mirror.isReady() && !mirror.announced) {
+            } else if (mirror.isReady() && (!mirror.announced || (mirror.isRunningOut() && !mirror.announcedToAll))) {
+                mirror.announcedToAll |= mirror.isRunningOut();
                 mirror.announced = true;
                 mirror.usedNanos = env.nanos();
                 slot = 0;
@@ -147,6 +148,7 @@ final class Changeover {
             }
         }
         return boxes.size() != 1
+                || mirror.isRunningOut()
                 || (mirror.district.isGlobe()
                         ? plan.exploring && plan.clearMeters < plan.search.limitMeters
                         : isPutOff(plan));
@@ -157,7 +159,8 @@ final class Changeover {
     }
 
     private boolean wantsMirror(Plan plan) {
-        return (plan.parts > 1 || plan.scout != null) && plan.isPlaced() && mirrors.readyFor(plan) != null;
+        Mirror mirror = plan.isPlaced() ? mirrors.readyFor(plan) : null;
+        return mirror != null && (plan.parts > 1 || plan.scout != null || mirror.isRunningOut());
     }
 
     /** Returns whether it has guests left. */
