@@ -97,11 +97,7 @@ final class DistrictsTest {
         CheckingSubscriber subscriber = inAShortage(true);
         int step = MIDDLE + SHORTAGE_STEPS - 2;
         subscriber.watch("alone", wanting(step, step, 1), false, 0);
-        rig.world.runFor(millis(1500));
-        assertThat(rig.parts()).as("while the tag is running out").isEqualTo(ONLY_THE_SOURCE);
-        leaveTagBeyond(0);
-        rig.world.runFor(millis(1500));
-        assertThat(parts()).isGreaterThan(ONLY_THE_SOURCE.size()).isLessThan(RIDERS);
+        await(() -> parts() == ONLY_THE_SOURCE.size() + 1, 2000);
 
         rig.world.network().tap((from, to, message) -> PutOffs.in(message, members -> members == 1));
         rig.town.report(0, step * Town.STEP_E7, step * Town.STEP_E7 + 1, "odd");

@@ -78,8 +78,7 @@ final class Changeover {
             Mirror mirror = mirrors.all.get(i);
             if (mirror.isClosed()) {
                 unfinished |= empty(mirror, publisher);
-            } else if (mirror.isReady() && (!mirror.announced || (mirror.isRunningOut() && !mirror.announcedToAll))) {
-                mirror.announcedToAll |= mirror.isRunningOut();
+            } else if (mirror.isReady() && !mirror.announced) {
                 mirror.announced = true;
                 mirror.usedNanos = env.nanos();
                 slot = 0;
@@ -148,7 +147,6 @@ final class Changeover {
             }
         }
         return boxes.size() != 1
-                || mirror.isRunningOut()
                 || (mirror.district.isGlobe()
                         ? plan.exploring && plan.clearMeters < plan.search.limitMeters
                         : isPutOff(plan));
@@ -159,8 +157,7 @@ final class Changeover {
     }
 
     private boolean wantsMirror(Plan plan) {
-        Mirror mirror = plan.isPlaced() ? mirrors.readyFor(plan) : null;
-        return mirror != null && (plan.parts > 1 || plan.scout != null || mirror.isRunningOut());
+        return (plan.parts > 1 || plan.scout != null) && plan.isPlaced() && mirrors.readyFor(plan) != null;
     }
 
     /** Returns whether it has guests left. */

@@ -26,8 +26,6 @@ final class Mirror {
     /** A shortage in a district comes and goes within seconds. Its guests' parts would cost about a start in each. */
     private static final int LAPS_OF_A_DISTRICT = 10;
 
-    private static final double RUNNING_OUT = 0.9;
-
     /** At each of these snapshots, every live guest has had all its changes. */
     final Reported vouched = new Reported();
 
@@ -52,13 +50,9 @@ final class Mirror {
     /** The plans with parts have been searched for those that it can take, since it was last unable to. */
     boolean announced;
 
-    /** The same, since it began to run out. */
-    boolean announcedToAll;
-
     private final Placer placer;
     private long chargedBytes;
     private @Nullable ByteString lastFilter;
-    private int firstObjects;
     private boolean closed;
     private boolean lacksRoom;
 
@@ -84,11 +78,6 @@ final class Mirror {
 
     boolean isClosed() {
         return closed;
-    }
-
-    /** Whether it is of a district whose matches have grown much fewer since it was filled. */
-    boolean isRunningOut() {
-        return !district.isGlobe() && index.objects() < RUNNING_OUT * firstObjects;
     }
 
     /** Whether its key is one of the search's. To work those out is slow, and most guests have the filter of the last. */
@@ -157,7 +146,6 @@ final class Mirror {
         if (snapshot != 0) {
             startsDue = guests.startSome(snapshot);
             index.settle(snapshot, SEARCH_NANOS, new Results(snapshot, delivery));
-            firstObjects = vouched.newest() == 0 ? index.objects() : firstObjects;
             vouched.add(snapshot);
             guests.sweepSeats();
         }
