@@ -503,7 +503,7 @@ class FailedWritesTest {
 
     @Test
     @ExpectedToFail(
-            value = "a first word that comes before the finds makes results stale for some milliseconds",
+            value = "K41: a first word that comes before the finds makes results stale for some milliseconds",
             withExceptions = AssertionError.class)
     void notEvenBetweenTwoSteps() {
         for (int awayMs : List.of(600, 610, 620, 630)) {
