@@ -63,3 +63,8 @@ Nodes with under four cores or 1 GiB, or without the optimizing compiler, skip i
 - The rehearsal has no sockets, ledger, public port or planner, and no query that looks ahead, has fields or goes by road. Those still lose their code at their first incident.
 
 **The next step** is to take all the district's riders into the mirror as soon as it is ready. In the replay, at a strain of 2, that cut the query-seconds over 100 ms from 34,000 and 31,000 to 4,800 and 1,300, for 4% more CPU. It has not been timed on real nodes, and a crowd whose tag flickers might then change sides again and again.
+
+## The next thing to time
+
+Commit 217621a71 takes all of a district's riders into its mirror as soon as the tag is running out, and not as each has to widen. In the replay, the query-seconds over 250 ms fell from 3,100 and 2,900 to 120 and 60, for 3% more CPU.
+It has never run on real nodes, and may make the mirrors of `gates` come and go. So the next commit takes it back, until pairs of both loads have been run.
