@@ -102,6 +102,55 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(outcomes, [["unknown"], ["applied"], ["refused"], ["applied"], ["applied"]])
             self.assertEqual(self.sent, [[MARK], [PLAIN], [MARK], [MARK], [write], [write]])
 
+    async def test_a_mark_in_doubt_stays_out_of_a_space_that_was_made_again(self):
+        async def serve(request):
+            headers = {"Starling-Cluster": "c1", "Starling-Time": str(int(1000 * time.monotonic()))}
+            if request.path != "/v1/write":
+                return web.Response(headers=headers)
+            if made is None:
+                return web.Response(status=502)
+            line = {"id": "car", "outcome": "refused", "error": f"The writes {reason}."}
+            if int(request.headers["Starling-Sent"]) >= made:
+                applied.append(await request.json())
+                line = {"id": "car", "outcome": "applied"}
+            return web.Response(text=json.dumps(line) + "\n", headers=headers)
+
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        for reason in ("may be meant for a former space of this name", "may be older than their space"):
+            made, applied, real = None, [], time.monotonic
+            async with Starling(str(server.make_url("")), patience=600, retry_for=0) as starling:
+                self.assertEqual((await starling.write([MARK]))[0]["outcome"], "unknown")
+                made = 1000 * (real() + 20)
+                with mock.patch("time.monotonic", lambda: real() + 40):
+                    self.assertEqual((await starling.write([REMOVAL]))[0]["outcome"], "applied")
+            self.assertEqual(applied, [REMOVAL])
+
+    async def test_a_withdrawn_mark_that_shared_a_request_is_waited_out_until_its_deadline(self):
+        async def serve(request):
+            if request.path != "/v1/write":
+                return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
+            stamps.append({name: int(request.headers[f"Starling-{name}"]) for name in ("Sent", "Deadline")})
+            if '"mark"' in await request.text():
+                claim.cancel()
+                return web.Response(status=502)
+            return web.Response(text='{"id":"car","outcome":"applied"}\n' * (await request.text()).count('"op"'))
+
+        stamps, van, real = [], {**PLAIN, "id": "van"}, time.monotonic
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        async with Starling(str(server.make_url("")), patience=60, retry_for=0) as starling:
+            calls = [asyncio.ensure_future(starling.write(each)) for each in ([PLAIN, van], [MARK], [van])]
+            claim = calls[1]
+            await asyncio.wait(calls)
+            with mock.patch("time.monotonic", lambda: real() + 30):
+                await asyncio.sleep(0.01)  # Timers that are due by now run.
+                removal = asyncio.ensure_future(starling.write([REMOVAL]))
+                await asyncio.wait([removal], timeout=0.3)
+            with mock.patch("time.monotonic", lambda: real() + 80):
+                await asyncio.sleep(0.01)
+                self.assertEqual((await removal)[0]["outcome"], "applied")
+        self.assertEqual(len(stamps), 3)
+        self.assertGreaterEqual(stamps[2]["Sent"], stamps[1]["Deadline"])
+
     async def test_a_mark_with_an_until_is_waited_out_and_not_repeated(self):
         self.replies = [[{"outcome": "unknown", "until": 5}], ["applied"]]
         self.starling._nodes.retry_for = 0

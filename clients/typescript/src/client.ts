@@ -215,13 +215,15 @@ export class Starling {
     return stale ? { ...result, staleBecause: this.#backlog.own.cause(snapshot, staleBecause, askedAt) } : result;
   }
 
-  async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry): Promise<WriteResult[]> {
+  /** With `meantAt`, the writes are only for the space of that time, and invalid in one that was made since. */
+  async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry, meantAt?: number): Promise<WriteResult[]> {
     const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
     let places = [...writes.keys()];
     let most = places.length;
     pieces: while (places.length > 0) {
       for await (const attempt of this.#nodes.attempts()) {
         const [sent, start] = [places.slice(0, most), performance.now()];
+        attempt.meantAt = meantAt;
         const piece = sent.map((place) => writes[place]!);
         try {
           const replies = await this.#attempt(path, piece, attempt);
@@ -258,8 +260,15 @@ export class Starling {
       error = failure.message;
     }
     const results = lines.map((line) => parse<WriteResult>(line)).filter((line) => 'outcome' in line);
+    if (attempt.meantAt !== undefined)
+      for (const result of results.filter(isOlderThanSpace)) result.outcome = 'invalid';
     return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
   }
+}
+
+/** That refusal, in the words of each release. */
+function isOlderThanSpace(result: WriteResult): boolean {
+  return isUnsettled(result) && /former space of this name|older than their space/.test(result.error ?? '');
 }
 
 /** A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one. */

@@ -13,10 +13,11 @@ export class ClusterClock {
     if (told > 0) this.#aheadMs = Math.min(Math.max(this.#aheadMs ?? -Infinity, told - heardAt), told - askedAt);
   }
 
-  /** The headers of an attempt that leaves now. */
-  stamp(validMs: number): Record<string, string> {
+  /** The headers of an attempt that leaves now. It is stamped with `meantAt`, if that is earlier. */
+  stamp(validMs: number, meantAt = Infinity): Record<string, string> {
     if (this.#aheadMs === undefined) return { 'starling-sent': UNTIMED };
-    const sent = Math.floor(performance.now() + this.#aheadMs);
-    return { 'starling-sent': String(sent), 'starling-deadline': String(sent + Math.floor(validMs)) };
+    const now = performance.now();
+    const [sent, leaves] = [Math.floor(Math.min(now, meantAt) + this.#aheadMs), Math.floor(now + this.#aheadMs)];
+    return { 'starling-sent': String(sent), 'starling-deadline': String(leaves + Math.floor(validMs)) };
   }
 }

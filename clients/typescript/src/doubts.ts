@@ -12,6 +12,8 @@ const COPY_MS = 90_000;
 
 interface Doubt {
   readonly mark: Encoded;
+  /** When its last call ended, in whole milliseconds. A repeat is stamped so, and a space that was made since refuses it. */
+  readonly endedAt: number;
   readonly overAt: number;
   /** False if its caller was given an `until`, after which it must not apply. Then the next write waits. */
   readonly mayRepeat: boolean;
@@ -27,23 +29,27 @@ export class Doubts {
   }
 
   /** Only a renewal lacks a key, and a late copy of that revives nothing. */
-  onEnded(mark: Encoded, result: WriteResult): void {
+  onEnded(mark: Encoded, result: WriteResult, endedAt = Math.floor(performance.now())): void {
     if (mark.op !== 'mark') return;
     if (!isUnsettled(result) || (result.retryAfterMs ?? 0) >= NO_ROOM_MS) {
       this.#byObject.delete(mark.id);
     } else if (result.outcome === 'unknown' && JSON.parse(mark.line).key) {
       const [earlier, now] = [this.#byObject.get(mark.id), performance.now()];
       const overAt = Math.max(earlier?.overAt ?? now, now + (result.until ? UNTIL_MS : COPY_MS));
-      const doubt = { mark, overAt, mayRepeat: earlier?.mayRepeat || !result.until };
+      const doubt = { mark, endedAt, overAt, mayRepeat: earlier?.mayRepeat || !result.until };
       this.#byObject.set(mark.id, doubt);
       setTimeout(() => this.#forget(doubt), overAt - now).unref();
     }
   }
 
   /** Those that stay in doubt have been tried for the usual time. */
-  async resolve(ids: ReadonlySet<string>, send: (marks: Encoded[]) => Promise<void>): Promise<void> {
+  async resolve(ids: ReadonlySet<string>, send: (marks: Encoded[], endedAt: number) => Promise<void>): Promise<void> {
     const doubts = [...ids].flatMap((id) => this.#byObject.get(id) ?? []);
-    await send(doubts.filter(({ mayRepeat }) => mayRepeat).map(({ mark }) => mark));
+    const byTime = new Map<number, Encoded[]>();
+    for (const { mark, endedAt } of doubts.filter(({ mayRepeat }) => mayRepeat)) {
+      if (!byTime.get(endedAt)?.push(mark)) byTime.set(endedAt, [mark]);
+    }
+    await Promise.all([...byTime].map(([endedAt, marks]) => send(marks, endedAt)));
     for (const doubt of doubts.filter(({ mayRepeat }) => !mayRepeat)) {
       if (doubt.overAt > performance.now()) await sleep(doubt.overAt - performance.now());
       this.#forget(doubt);

@@ -28,6 +28,8 @@ export interface Attempt {
   visit?: Visit;
   /** When it left, if it has been answered. */
   askedAt?: number;
+  /** It is stamped with no later time. */
+  meantAt?: number | undefined;
 }
 
 /** A balancer counts as a node. */
@@ -189,7 +191,7 @@ export class Nodes {
     method?: string,
   ): Promise<Reply> {
     const changesData = body !== undefined && /^\/v1\/(write|fences)/.test(path);
-    const stamp = changesData ? this.route.clock.stamp(attempt.validMs) : {};
+    const stamp = changesData ? this.route.clock.stamp(attempt.validMs, attempt.meantAt) : {};
     const headers = {
       ...this.route.headers,
       'starling-dialed': visit.address.dialed,

@@ -33,7 +33,7 @@ interface Entry {
 
 /** Gets the results so far, whenever an attempt has left some unsettled. */
 export type BeforeRetry = (results: WriteResult[]) => void;
-type Settle = (path: string, writes: Encoded[], beforeRetry: BeforeRetry) => Promise<WriteResult[]>;
+type Settle = (path: string, writes: Encoded[], beforeRetry: BeforeRetry, meantAt?: number) => Promise<WriteResult[]>;
 
 /** A write waits only for those to its own object. What has waited goes together, so a backlog does not grow. */
 export class Turns {
@@ -87,11 +87,12 @@ export class Turns {
   }
 
   async #sendAfterDoubts(entries: Entry[], ids: ReadonlySet<string>): Promise<void> {
-    await this.#doubts.resolve(ids, async (marks) => {
+    await this.#doubts.resolve(ids, async (marks, endedAt) => {
       let soFar: WriteResult[] = [];
-      const results = await this.#settle(entries[0]!.call.path, marks, (each) => (soFar = each)).catch(() => soFar);
+      const settling = this.#settle(entries[0]!.call.path, marks, (each) => (soFar = each), endedAt);
+      const results = await settling.catch(() => soFar);
       for (const [index, result] of results.entries()) {
-        this.#doubts.onEnded(marks[index]!, result);
+        this.#doubts.onEnded(marks[index]!, result, endedAt);
         if (result.snapshot && !isUnsettled(result)) this.#losses.onSettled(marks[index]!, result.snapshot);
       }
     });

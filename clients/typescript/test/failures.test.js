@@ -30,7 +30,7 @@ const server = createServer(async (request, reply) => {
   reply.writeHead(outcomes ? 200 : 502);
   reply.end(
     outcomes
-      ?.map((outcome) => `${JSON.stringify({ id: 'car', ...(outcome.until ? outcome : { outcome }) })}\n`)
+      ?.map((outcome) => `${JSON.stringify({ id: 'car', ...(outcome.outcome ? outcome : { outcome }) })}\n`)
       .join(''),
   );
 }).listen(0, '127.0.0.1');
@@ -114,6 +114,22 @@ test('no mark or removal leaves until the unknown mark before it has an outcome'
       requests.flatMap(({ writes }) => writes),
       [MARK, PLAIN, MARK, MARK, write, write],
     );
+  }
+});
+
+test('a mark in doubt keeps its time, and so stays out of a space that was made again', async (context) => {
+  let now = performance.now();
+  context.mock.method(performance, 'now', () => now);
+  for (const reason of ['may be meant for a former space of this name', 'may be older than their space']) {
+    const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
+    context.after(() => client.close());
+    [replies, requests] = [[null, [{ outcome: 'refused', error: `The writes ${reason}.` }], ['applied']], []];
+    assert.deepEqual(await outcomesAt(client, [MARK]), ['unknown']);
+    now += 5000;
+    assert.deepEqual(await outcomesAt(client, [REMOVAL]), ['applied']);
+    const [first, repeat, removal] = requests.map(({ headers }) => headers);
+    assert.ok(Number(repeat['starling-sent']) <= Number(first['starling-sent']));
+    assert.equal(repeat['starling-deadline'], removal['starling-deadline']);
   }
 });
 

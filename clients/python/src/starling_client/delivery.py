@@ -2,6 +2,7 @@
 import asyncio
 import json
 import math
+import re
 import time
 from typing import Callable
 
@@ -9,19 +10,26 @@ from .messages import UNSETTLED, Unanswered, Unsent, Write, WriteResult, to_line
 from .nodes import Attempt, Nodes
 
 FEWEST_IN_A_REQUEST = 50
+# In the words of each release.
+OLDER_THAN_SPACE = re.compile("former space of this name|older than their space")
 
 
 class Delivery:
-    """It starts at once. `before_retry` runs whenever an attempt has left some of the `results` unsettled."""
+    """It starts at once. `before_retry` runs whenever an attempt has left some of the `results` unsettled.
 
-    def __init__(self, nodes: Nodes, path: str, writes: list[Write], before_retry: Callable[[], None]) -> None:
+    With `meant_at`, the writes are only for the space of that time, and invalid in one that was made since.
+    """
+
+    def __init__(self, nodes: Nodes, path: str, writes: list[Write], before_retry: Callable[[], None],
+                 meant_at: float = math.inf) -> None:
         self.results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
         self._nodes = nodes
         self._path = path
         self._writes = writes
         self._before_retry = before_retry
+        self._meant_at = meant_at
         self._open: Attempt | None = None
-        self._deadline = -math.inf
+        self.deadline = -math.inf
         self._is_abandoned = False
         self._task = asyncio.create_task(self._settle())
 
@@ -35,7 +43,7 @@ class Delivery:
         """Returns why all the writes have failed, if so. Abandoned ones end with their outcome or their deadline."""
         await asyncio.wait([self._task])
         if self._is_abandoned and any(result["outcome"] == "unknown" for result in self.results):
-            await asyncio.sleep(self._deadline - time.monotonic())
+            await asyncio.sleep(self.deadline - time.monotonic())
         return None if self._task.cancelled() else self._task.exception()
 
     async def _settle(self) -> None:
@@ -65,7 +73,7 @@ class Delivery:
                 break
 
     async def _attempt(self, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
-        self._open = attempt
+        self._open, attempt.meant_at = attempt, self._meant_at
         try:
             body = "\n".join(map(to_line, writes)).encode()
             reply = await self._nodes.request(self._path, body, attempt, writes=len(writes))
@@ -75,8 +83,11 @@ class Delivery:
         except Unanswered as failure:
             lines, error = [], str(failure)
         finally:
-            self._open, self._deadline = None, max(self._deadline, attempt.deadline)
+            self._open, self.deadline = None, max(self.deadline, attempt.deadline)
         results: list[WriteResult] = [line for line in map(json.loads, lines) if "outcome" in line]
+        for result in results if self._meant_at < math.inf else ():
+            if result["outcome"] in UNSETTLED and OLDER_THAN_SPACE.search(result.get("error", "")):
+                result["outcome"] = "invalid"
         for write in writes[len(results):]:
             results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
         return results

@@ -23,6 +23,8 @@ COPY_SECONDS = 90.0
 @dataclass(slots=True)
 class Doubt:
     mark: Write
+    ended_at: float = -math.inf
+    """When its last call ended. A repeat is stamped so, and a space that was made since refuses it."""
     over_at: float = -math.inf
     may_repeat: bool = False
     """False if it was withdrawn, or its caller was given an `until`. Then the next write waits until it is over."""
@@ -40,8 +42,8 @@ class Doubts:
         doubt = self.by_object.get(object_of(write))
         return doubt is not None and write.get("op") in ("mark", "remove") and write != doubt.mark
 
-    def on_ended(self, write: Write, result: WriteResult, is_withdrawn: bool = False) -> None:
-        """A withdrawn write ends no sooner than its deadline. Only a renewal lacks a key, and that revives nothing."""
+    def on_ended(self, write: Write, result: WriteResult, ended_at: float, deadline: float | None = None) -> None:
+        """Takes the deadline of a write that was withdrawn. Only a renewal lacks a key, and that revives nothing."""
         if write.get("op") != "mark" or not write.get("key"):
             return
         id = object_of(write)
@@ -49,25 +51,33 @@ class Doubts:
             self.by_object.pop(id, None)
         elif result["outcome"] == "unknown":
             doubt = self.by_object.setdefault(id, Doubt(write))
-            seconds = UNTIL_SECONDS if "until" in result else TAKEN_SECONDS if is_withdrawn else COPY_SECONDS
+            seconds = UNTIL_SECONDS if "until" in result else TAKEN_SECONDS if deadline is not None else COPY_SECONDS
             doubt.may_repeat |= seconds == COPY_SECONDS
-            doubt.over_at = max(doubt.over_at, time.monotonic() + seconds)
+            doubt.ended_at = ended_at
+            taken_at = time.monotonic() if deadline is None or "until" in result else max(time.monotonic(), deadline)
+            doubt.over_at = max(doubt.over_at, taken_at + seconds)
             asyncio.get_running_loop().call_later(doubt.over_at - time.monotonic(), self._forget, id, doubt.over_at)
 
     async def resolve(self, ids: Collection[str], path: str) -> None:
         """Those that stay in doubt have been tried for the usual time."""
         doubts = [self.by_object[id] for id in ids if id in self.by_object]
-        if marks := [doubt.mark for doubt in doubts if doubt.may_repeat]:
-            delivery = Delivery(self._nodes, path, marks, lambda: None)
-            await delivery.end()
-            for mark, result in zip(marks, delivery.results):
-                self.on_ended(mark, result)
-                if result["outcome"] not in UNSETTLED and "snapshot" in result:
-                    self._on_settled(mark, result["snapshot"])
+        by_millisecond: dict[int, list[Write]] = {}
+        for doubt in doubts:
+            if doubt.may_repeat:
+                by_millisecond.setdefault(round(1000 * doubt.ended_at), []).append(doubt.mark)
+        await asyncio.gather(*(self._repeat(marks, path, ms / 1000) for ms, marks in by_millisecond.items()))
         for doubt in doubts:
             if not doubt.may_repeat:
                 await asyncio.sleep(doubt.over_at - time.monotonic())
                 self.by_object.pop(object_of(doubt.mark), None)
+
+    async def _repeat(self, marks: list[Write], path: str, ended_at: float) -> None:
+        delivery = Delivery(self._nodes, path, marks, lambda: None, ended_at)
+        await delivery.end()
+        for mark, result in zip(marks, delivery.results):
+            self.on_ended(mark, result, ended_at)
+            if result["outcome"] not in UNSETTLED and "snapshot" in result:
+                self._on_settled(mark, result["snapshot"])
 
     def _forget(self, id: str, over_at: float) -> None:
         if id in self.by_object and self.by_object[id].over_at <= over_at:

@@ -42,6 +42,8 @@ class Attempt:
     """After this, on the monotonic clock, no node takes its writes."""
     left_at: float = -math.inf
     """It left no earlier. The time to connect does not make its answer any older."""
+    meant_at: float = math.inf
+    """It is stamped with no later time."""
 
     def on_leaving(self) -> None:
         self.left_at = time.monotonic()
@@ -141,7 +143,7 @@ class Nodes:
         headers = identity.headers | {"Starling-Dialed": address.dialed, "Starling-Missing": "true"}
         if method == "POST" and path.startswith(("/v1/write", "/v1/fences")):
             attempt.deadline = asked_at + attempt.valid_seconds
-            headers |= self.route.clock.stamp(attempt.valid_seconds) | ticket.headers
+            headers |= self.route.clock.stamp(attempt.valid_seconds, attempt.meant_at) | ticket.headers
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(

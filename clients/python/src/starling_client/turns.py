@@ -1,6 +1,7 @@
 """Keeps each object's writes in the order of the calls, also of calls that overlap."""
 import asyncio
 import collections
+import math
 import time
 from dataclasses import dataclass, field
 from typing import Any, Container, Coroutine, Iterable
@@ -39,6 +40,8 @@ class Entry:
     is_taken: bool = False
     is_skipped_for_room: bool = False
     result: WriteResult | None = None
+    deadline: float = -math.inf
+    """After this, no node takes an attempt that has carried it."""
     wait: Wait | None = None
     """As it counts in the backlog, if it does."""
     next: "Entry | None" = None
@@ -137,7 +140,7 @@ class Turns:
         """Stops trying once all their calls have been cancelled."""
         def take_results() -> None:
             for entry, result in zip(due, delivery.results):
-                entry.result = result
+                entry.result, entry.deadline = result, delivery.deadline
 
         def before_retry() -> None:
             take_results()
@@ -199,7 +202,8 @@ class Turns:
         is_over = call.is_over()
         is_given_up = entry.is_unsettled if entry.result else not is_over
         if entry.result:
-            self._doubts.on_ended(entry.write, entry.result, call.ended.cancelled())
+            self._doubts.on_ended(entry.write, entry.result, time.monotonic(),
+                                  entry.deadline if call.ended.cancelled() else None)
         if snapshot and not is_given_up:
             self._losses.on_settled(entry.write, snapshot)
         if entry.wait is not None and is_given_up and not call.ended.cancelled():

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,29 @@ class OrderTest extends TwoGateways {
                         .toList())
                 .containsExactly(Outcome.UNKNOWN, Outcome.APPLIED, Outcome.REFUSED, Outcome.APPLIED, Outcome.APPLIED);
         assertThat(requests.stream().flatMap(List::stream)).containsExactly(CLAIM, report, CLAIM, CLAIM, next, next);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"may be meant for a former space of this name", "may be older than their space"})
+    void aMarkInDoubtStaysOutOfASpaceThatWasMadeAgain(String reason) {
+        var now = new AtomicLong(70_000);
+        first.clockMillis = now::get;
+        answer(Outcome.UNKNOWN);
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
+        assertThat(time.await(client.write(CLAIM)).outcome()).isEqualTo(Outcome.UNKNOWN);
+        now.addAndGet(5_000);
+        time.advance(5_000);
+        List<Write> applied = new ArrayList<>();
+        first.onWrite = (request, replies) -> {
+            boolean isOlder = request.getSent() < 72_500;
+            applied.addAll(isOlder ? List.of() : request.getWritesList());
+            replies.onNext(reply(request, isOlder ? Outcome.REFUSED : Outcome.APPLIED).toBuilder()
+                    .setReason(isOlder ? "The writes " + reason + "." : "")
+                    .build());
+        };
+
+        assertThat(time.await(client.write(removal(2))).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(applied).containsExactly(removal(2));
     }
 
     @Test

@@ -167,6 +167,11 @@ public final class Batch {
         }
     }
 
+    /** The time with which it is stamped. A repeat has a batch to itself. */
+    long stampNanos(long now) {
+        return runs.isEmpty() ? now : Math.min(now, runs.get(0).submission.stampNanos);
+    }
+
     /** Its request without the writes. */
     WriteRequest.Builder head(long requestNumber, long sentMillis, long deadlineMillis) {
         return WriteRequest.newBuilder()

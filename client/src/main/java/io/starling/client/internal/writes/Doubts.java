@@ -10,11 +10,13 @@ import io.starling.client.internal.transport.Loop;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The marks that have ended as unknown and may still apply, by the hash of their object's id. Its next mark or removal must not
  * overtake one. So that first sends it again until it has an outcome, after which its key stops every late copy.
+ * The repeat is stamped with the time at which the mark's call ended, so a space that was made since refuses it.
  */
 final class Doubts {
     /** A mark's {@code until} is about two seconds away at most. */
@@ -23,10 +25,16 @@ final class Doubts {
     /** Longer than any attempt is valid, and may then wait in a node. */
     private static final long COPY_NANOS = 90_000 * Loop.MILLI;
 
+    /** That refusal, in the words of each release. */
+    private static final Pattern OLDER_THAN_SPACE = Pattern.compile("former space of this name|older than their space");
+
     private final Map<Long, Doubt> byObject = new HashMap<>();
 
     static final class Doubt {
         private final ByteString mark;
+
+        /** When its last call ended. */
+        private long endedNanos;
 
         /** It cannot apply from then on. */
         long overNanos = Long.MIN_VALUE;
@@ -51,8 +59,14 @@ final class Doubts {
             long calledNanos = waiting.submittedNanos;
             var repeat = new Submission(page, new BitSet(0), results -> failedForNanos = calledNanos, calledNanos);
             repeat.isRepeat = true;
+            repeat.stampNanos = endedNanos;
             return repeat;
         }
+    }
+
+    /** Whether it is a repeat whose space is gone, so that no copy can apply. */
+    static boolean hasLostItsSpace(Submission submission, String reason) {
+        return submission.isRepeat && OLDER_THAN_SPACE.matcher(reason).find();
     }
 
     /** The mark that this write must not overtake, if any. */
@@ -81,14 +95,16 @@ final class Doubts {
                         submission.idHash(index),
                         WriteRows.spell(submission.sheet(), index),
                         submission.results.get(index),
+                        Math.min(now, submission.stampNanos),
                         now);
             }
         }
     }
 
-    private void add(long idHash, ByteString write, WriteResult result, long now) {
+    private void add(long idHash, ByteString write, WriteResult result, long endedNanos, long now) {
         if (hasKey(write)) {
             Doubt doubt = byObject.computeIfAbsent(idHash, absent -> new Doubt(write));
+            doubt.endedNanos = endedNanos;
             doubt.mayRepeat |= result.until() == 0;
             doubt.overNanos = Math.max(doubt.overNanos, now + (result.until() == 0 ? COPY_NANOS : UNTIL_NANOS));
         }

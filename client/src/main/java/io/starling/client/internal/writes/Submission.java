@@ -31,6 +31,9 @@ public final class Submission {
     /** Whether the writer has made it, as {@link Doubts} says. The call that waits for it has the memory. */
     boolean isRepeat;
 
+    /** It is stamped with no later time than this. */
+    long stampNanos = Batch.NEVER;
+
     /** Only one that is worth a request of its own has any. */
     @Nullable
     Prepacked prepacked;

@@ -526,8 +526,8 @@ final class WriteLinks {
             unansweredBytes += batch.bytes();
             batch.attempts.onSent(gateway, newestNumber);
             repeats.earn(REPEATS_PER_WRITE * batch.size());
-            long sent = clock.millisAt(now);
-            long deadline = sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI;
+            long sent = clock.millisAt(batch.stampNanos(now));
+            long deadline = sent == 0 ? 0 : clock.millisAt(now) + validNanos(batch) / Loop.MILLI;
             var head = tellMissing(batch.head(newestNumber, sent, deadline), now);
             send(packing.encode(head, batch, packingRead));
         }

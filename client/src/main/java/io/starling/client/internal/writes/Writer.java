@@ -382,8 +382,10 @@ public final class Writer implements WriteLinks.Listener {
             drop(new Batch(0), submission, index, index + 1, error(IN_DOUBT), triedNanos, loop.now());
         } else {
             Submission repeat = doubt.repeatFor(submission, index);
-            if (holders.claim(repeat, 0, filling) == null) {
-                filling.takeOver(repeat, 0, countsFromNanos);
+            var alone = new Batch(0);
+            if (holders.claim(repeat, 0, alone) == null) {
+                alone.takeOver(repeat, 0, countsFromNanos);
+                enqueue(alone);
             }
             join(filling, submission, index, countsFromNanos);
         }
@@ -408,10 +410,14 @@ public final class Writer implements WriteLinks.Listener {
 
     private void seal() {
         if (filling.size() > 0) {
-            filling.startNanos = stopsAtFailure ? loop.now() : 0;
-            ready.add(filling);
+            enqueue(filling);
             filling = new Batch(0);
         }
+    }
+
+    private void enqueue(Batch batch) {
+        batch.startNanos = stopsAtFailure ? loop.now() : 0;
+        ready.add(batch);
     }
 
     private void tick() {
@@ -572,6 +578,10 @@ public final class Writer implements WriteLinks.Listener {
                 if (details < reply.getDetailsCount()
                         && reply.getDetails(details).getIndex() == position) {
                     detail = reply.getDetails(details++);
+                }
+                if (Doubts.hasLostItsSpace(run.submission, reply.getReason())) {
+                    outcome = Outcome.INVALID;
+                    detail = failure;
                 }
                 if (retry.findsNoRoom && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
                     run.submission.results.markNoRoom(index, reply.getReason());
