@@ -1,6 +1,6 @@
 # The targets for hard traffic
 
-**`shortage` and `gates` met their targets in every run that had the machine's cores. The two hard mixes are much fresher, and miss theirs, as does the cold start. `roads` misses its own, and may be worse than on 0.8.0.** No run whose figures were kept had a wrong answer.
+**`shortage` and `gates` met their targets in every run that had the machine's cores. The two hard mixes are much fresher, and miss theirs, as does the cold start. `roads` misses its own, and has no run without steal.** No run whose figures were kept had a wrong answer.
 
 Five nodes and the bench shared a quiet machine of 32 cores, at the full load, for 15 measured seconds unless a row says otherwise. 60 GB had been written beforehand, and each group of runs had a fresh machine.
 *Gen* is as in [1180](1180-four-changes-for-a-shortage.md), and steal is in cores. **Some machines were not quiet,** and a run with over 0.5 of steal says little. One more was given back unused, since it withheld 16 cores from busy loops. A star marks a profiler.
@@ -13,7 +13,7 @@ No row has the three fair pairs that issue 81 asks for.
 |---|---|---|---|---|
 | `shortage` | Under 0.1% stale, p99 of 250 ms | 0, and 158 to 166 | Three pairs, one spoilt by steal, and a single run | Met without steal |
 | `gates` | The same | 0, and 45 to 52 | No pair | Met |
-| `roads` | The same | 16%, and 10,598 | No pair | **Missed** |
+| `roads` | The same | 16 and 99%, and over 10,000 | One pair and a single run, all with steal | **Missed** |
 | 30709 | Under 1% stale, on 16 cores | 3.7 to 83%, on 17 to 18 | Three pairs, all with steal | Missed |
 | 53525 | The same | 19%, on 18.8 | No pair | Missed |
 | Ten fresh seeds | The waits | | None | Not run |
@@ -34,8 +34,10 @@ The old build is 2bef6053. Each cell lists the runs in order.
 | | 8db5c9a4 | 13210, 826, 515 | 83, 6.9, 3.7 | 29, 9, 14 | 16.7, 17.5, 18.2 | 14.9, 11.9, 12.8 | 1.51, 1.35, 1.53 | **7.2, 0.6, 2.4** |
 | `rush` | Old | 89, 46 | 0, 0 | 25, 1.7 | 12.0, 10.3 | 14.9, 9.4 | 1.05, 1.00 | **1.0**, 0 |
 | | 23882019 | 50, 56 | 0, 0 | 0, 0 | 10.6, 11.0 | 8.4, 8.4 | 1.04, 1.09 | 0.1, **0.5** |
+| `roads` | Old | 10086 | 99 | 31 | 21.1 | 17.2 | 1.27 | **1.6** |
+| | 23882019 | 14848 | 99 | 26 | 18.7 | 15.2 | 1.31 | **3.1** |
 
-So `shortage` has two fair pairs, and 30709 none. The new build's run with 11.9 of steal refused 5.2 million writes, and the old one's first of 30709 refused 0.9.
+So `shortage` has two fair pairs, and 30709 and `roads` none. On `roads` both builds were wholly stale under steal, so whether the new one is worse is open. The new build's run with 11.9 of steal refused 5.2 million writes, and the old one's first of 30709 refused 0.9.
 
 ## Without a pair
 
