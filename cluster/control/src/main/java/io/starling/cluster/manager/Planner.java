@@ -25,6 +25,7 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Decides each change of configuration: first who the members are, and then a few times a second what they do. */
 final class Planner {
@@ -82,10 +83,10 @@ final class Planner {
         census = new Census(configuration);
         membership = new Membership(configuration, roll, self, nowNanos);
         soundness = new Soundness(configuration, roll);
-        replicas = new Replicas(configuration, roll, soundness, nowNanos);
-        voters = new Voters(configuration, self, roll::keepsCrashing);
+        replicas = new Replicas(configuration, roll, soundness, membership.flaps(), nowNanos);
+        voters = new Voters(configuration, self, membership.flaps()::includes);
         regions = new Regions(configuration, roll, maps, nowNanos);
-        gateways = new Gateways(configuration, roll, membership.laggards(), nowNanos);
+        gateways = new Gateways(configuration, roll, membership.laggards(), membership.flaps(), nowNanos);
         outage = new Outage(configuration, roll);
         drains = new Drains(configuration, roll, this);
         stops = new Stops(configuration, this);
@@ -128,7 +129,10 @@ final class Planner {
         stops.crowdOutIfTooMany(news);
         membership.plan(change, news, views.relays()::relayOf, upgrades.isUncommitted(), timeMicros, nowNanos);
         gateways.admit(change, nowNanos);
-        if (change.getRemovedCount() > 0 || change.getJoinedList().stream().anyMatch(this::comesOrGoes)) {
+        if (Stream.concat(
+                        configuration.membersAmong(change.getRemovedList()).stream(),
+                        change.getJoinedList().stream().filter(this::comesOrGoes))
+                .anyMatch(node -> !membership.flaps().includes(node))) {
             membersChangedNanos = nowNanos;
         }
         if (restarted && roll.of(self).isEmpty() && isAllNew(change)) {

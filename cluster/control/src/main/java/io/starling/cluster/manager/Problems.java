@@ -146,6 +146,8 @@ final class Problems {
         String name = Configuration.name(member);
         if (roll.keepsCrashing(member)) {
             found.add("Node " + name + " keeps restarting, so its copies and its vote go to others. Read its log.");
+        } else if (membership.flaps().includes(member)) {
+            found.add("Node " + name + " keeps falling silent, so it gets no work. Check its machine and its links.");
         } else if (member.getHealth() == NodeRecord.Health.SILENT) {
             found.add("Node " + name + " does not answer the leader.");
         } else if (member.getHealth() == NodeRecord.Health.SLOW) {

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How far the roles spread under load. */
 class HeadcountTest {
@@ -101,30 +100,73 @@ class HeadcountTest {
         cluster.await(s -> gateways(s).size() == 15 && ledgerNodes(s).size() == 15 && s.getProblemsCount() == 0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "K144: each change of the members sets the time of an excess back to nothing",
-            withExceptions = AssertionError.class)
-    void oneNodeThatKeepsRestartingDelaysNoGrowth() {
+    @ParameterizedTest(name = "{0}, away for {1} ms and back for {2}")
+    @CsvSource({"restarts, 1000, 2000", "restarts, 100, 5900", "stalls, 1500, 3500", "stalls, 9500, 1500"})
+    void aNodeThatFlapsDelaysNoGrowthAndGetsNoRole(String how, int awayMs, int backMs) {
         var cluster = zoned(15);
-        ClusterStatus before = cluster.status(0).orElseThrow();
-        checkState(ledgerNodes(before).size() == 6);
-        int restless = IntStream.range(3, 15)
-                .filter(node -> !ledgerNodes(before).contains(name(node))
-                        && !gateways(before).contains(name(node))
-                        && !before.getLeader().equals(name(node)))
-                .findFirst()
-                .orElseThrow();
+        int restless = withoutARole(cluster).get(0);
+        flap(cluster, List.of(restless), how, awayMs, backMs, 4 * (awayMs + backMs));
 
         report(cluster, beat -> beat.getWritesBuilder().setPerSecond(1_000_000));
-        for (int restart = 0; restart < 12; restart++) {
-            cluster.world.node(name(restless)).crash();
-            cluster.world.runFor(millis(1_000));
-            cluster.start(restless);
-            cluster.world.runFor(millis(2_000));
-        }
+        flap(cluster, List.of(restless), how, awayMs, backMs, 18_000);
+
+        ClusterStatus status = cluster.status(0).orElseThrow();
+        assertThat(ledgerNodes(status)).hasSizeGreaterThan(6).doesNotContain(name(restless));
+        assertThat(gateways(status)).hasSize(14).doesNotContain(name(restless));
+        assertThat(status.getRegionsList())
+                .noneMatch(region -> region.getOwner().equals(name(restless)));
+        assertThat(status.getProblemsList()).anyMatch(line -> line.contains(name(restless) + " keeps "));
+        cluster.await(s -> gateways(s).size() == 15 && s.getProblemsCount() == 0);
+    }
+
+    @Test
+    void oneNodeThatKeepsRestartingDelaysNoGrowth() {
+        var cluster = zoned(15);
+        int restless = withoutARole(cluster).get(0);
+
+        report(cluster, beat -> beat.getWritesBuilder().setPerSecond(1_000_000));
+        flap(cluster, List.of(restless), "restarts", 1_000, 2_000, 36_000);
 
         assertThat(ledgerNodes(cluster.status(0).orElseThrow())).hasSizeGreaterThan(6);
+    }
+
+    /** None of them does so often enough to count as flapping, and it is never calm for over two seconds. */
+    @Test
+    void norDoNodesThatRestartInTurnStopIt() {
+        var cluster = zoned(18);
+        List<Integer> restless = withoutARole(cluster).subList(0, 2);
+
+        report(cluster, beat -> beat.getWritesBuilder().setPerSecond(700_000));
+        flap(cluster, restless, "restarts", 100, 4_900, 50_000);
+
+        assertThat(gateways(cluster.status(0).orElseThrow())).hasSizeGreaterThan(8);
+    }
+
+    private static List<Integer> withoutARole(TestCluster cluster) {
+        ClusterStatus status =
+                cluster.await(s -> gateways(s).size() == 8 && ledgerNodes(s).size() == 6);
+        return IntStream.range(3, status.getNodesCount())
+                .filter(node -> !ledgerNodes(status).contains(name(node))
+                        && !gateways(status).contains(name(node))
+                        && !status.getLeader().equals(name(node)))
+                .boxed()
+                .toList();
+    }
+
+    private static void flap(TestCluster cluster, List<Integer> nodes, String how, int awayMs, int backMs, int forMs) {
+        for (int turn = 0; turn * (awayMs + backMs) < forMs; turn++) {
+            int node = nodes.get(turn % nodes.size());
+            if (how.equals("stalls")) {
+                cluster.world.node(name(node)).pause();
+                cluster.world.runFor(millis(awayMs));
+                cluster.world.node(name(node)).resume();
+            } else {
+                cluster.world.node(name(node)).crash();
+                cluster.world.runFor(millis(awayMs));
+                cluster.start(node);
+            }
+            cluster.world.runFor(millis(backMs));
+        }
     }
 
     @ParameterizedTest(name = "{0} machines of {1} cores")

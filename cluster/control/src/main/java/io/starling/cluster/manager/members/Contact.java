@@ -22,7 +22,7 @@ public final class Contact implements Cloneable {
     private static final long STALLED_NANOS = MILLISECONDS.toNanos(600);
 
     /** Two quick restarts may be an operator's. So many are a loop. */
-    private static final int LOOP_LIVES = 3;
+    static final int LOOP_LIVES = 3;
 
     private static final @Nullable CopyReport[] NO_COPIES = new CopyReport[Shards.COUNT];
 

@@ -33,6 +33,7 @@ final class Health {
 
     final Links links;
     final Laggards laggards;
+    final Flaps flaps;
 
     private final Configuration configuration;
     private final Roll roll;
@@ -56,6 +57,7 @@ final class Health {
         this.leader = leader;
         links = new Links(configuration, leader);
         laggards = new Laggards(configuration, nowNanos);
+        flaps = new Flaps(configuration, roll);
         // A node that leading makes slow has always been judged by an earlier leader: itself.
         configuration.members().stream()
                 .filter(member -> member.getHealth() == NodeRecord.Health.SLOW || member.getRestNanos() > 0)
@@ -85,6 +87,7 @@ final class Health {
         onsets.keySet().removeIf(peer -> !configuration.isMember(peer));
         rests.forgetOld(nowNanos);
         laggards.survey(news, nowNanos);
+        flaps.survey(nowNanos);
     }
 
     boolean isLost(NodeRecord member, long nowNanos) {
@@ -101,13 +104,19 @@ final class Health {
                 ? !answering
                 : roll.silentNanos(peer.getNode(), nowNanos) > SILENT_NANOS + allowanceNanos) {
             onsets.remove(peer);
+            flaps.onSilent(member, nowNanos);
             return NodeRecord.Health.SILENT;
         }
         if (isLate(member, nowNanos) || links.isCutOff(peer.getNode()) || links.isBad(peer.getNode(), relay)) {
             rests.impose(peer, nowNanos);
         }
         boolean staysSlow = member.getHealth() == NodeRecord.Health.SLOW && hasLateTimers(member, SUSPECT_LATE_NANOS);
-        return staysSlow || rests.holds(peer, nowNanos) ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
+        return staysSlow || rests.holds(peer, nowNanos) ? NodeRecord.Health.SLOW : ofNew(member);
+    }
+
+    /** Of a process that has just answered, and of which nothing else is known. */
+    NodeRecord.Health ofNew(NodeRecord node) {
+        return flaps.includes(node) ? NodeRecord.Health.SLOW : NodeRecord.Health.FIT;
     }
 
     private boolean isLate(NodeRecord member, long nowNanos) {

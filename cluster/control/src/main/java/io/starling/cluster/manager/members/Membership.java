@@ -65,6 +65,10 @@ public final class Membership {
         return health.laggards;
     }
 
+    public Flaps flaps() {
+        return health.flaps;
+    }
+
     public Links links() {
         return health.links;
     }
@@ -246,6 +250,7 @@ public final class Membership {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
                         .setAdmission(configuration.version() + 1)
+                        .setHealth(health.ofNew(contact.node()))
                         .setDrainVersion(drainVersion(Configuration.name(contact.node())))
                         .setCatchingUp(isBehind(contact) && mostRunOn())
                         .setDrain(inheritedDrain(contact)));

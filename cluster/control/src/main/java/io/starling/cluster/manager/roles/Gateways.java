@@ -2,6 +2,7 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.manager.members.Flaps;
 import io.starling.cluster.manager.members.Laggards;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
@@ -44,6 +45,7 @@ public final class Gateways {
     private final Configuration configuration;
     private final Roll roll;
     private final Laggards laggards;
+    private final Flaps flaps;
     private final Headcount headcount;
     private final Map<Peer, Long> usedNanos = new HashMap<>();
     /** When the nodes joined that did so lately, and under load. */
@@ -52,8 +54,9 @@ public final class Gateways {
     private int needed;
     private int count;
 
-    public Gateways(Configuration configuration, Roll roll, Laggards laggards, long nowNanos) {
+    public Gateways(Configuration configuration, Roll roll, Laggards laggards, Flaps flaps, long nowNanos) {
         this.laggards = laggards;
+        this.flaps = flaps;
         this.configuration = configuration;
         this.roll = roll;
         headcount = new Headcount(configuration, LEAST, SHARE, nowNanos);
@@ -74,7 +77,7 @@ public final class Gateways {
                 }
                 node.setDuty(listed++ >= count ? Duty.STANDBY : waits ? Duty.UNLISTED : Duty.LISTED);
             }
-            if (node.getCatchingUp()
+            if ((node.getCatchingUp() || node.getHealth() == NodeRecord.Health.SLOW)
                     && node.getDuty() == Duty.LISTED
                     && !node.getApi().isEmpty()
                     && !configuration.isMember(node.getPeer())) {
@@ -131,7 +134,7 @@ public final class Gateways {
             needed = count > headcount.widen(LEAST, 1, listed(), fit, situation) ? count : LEAST;
         }
         boolean othersHaveTime = new Leisure(configuration, roll).ofOthers(fit, listed());
-        needed = headcount.review(needed, 1, listed(), fit, node -> load(node, othersHaveTime), situation);
+        needed = headcount.review(needed, 1, listed(), fit, node -> load(node, othersHaveTime), false, situation);
         count = headcount.widen(needed, 1, listed(), fit, situation);
         return Spread.pick(
                 fit.isEmpty() ? able : fit,
@@ -147,6 +150,7 @@ public final class Gateways {
     /** A gateway that is silent, restarts or rests keeps its seat, since a new one is cold and has regions to give away. */
     private int seats() {
         long away = configuration.gateways().stream()
+                .filter(node -> !flaps.includes(node))
                 .filter(node -> node.getHealth() == NodeRecord.Health.SILENT
                         || node.getDrain() == NodeRecord.Drain.BRIEF
                         || node.getCatchingUp()

@@ -60,6 +60,7 @@ final class Headcount {
      *
      * @param step it changes to a multiple of this
      * @param loadOfNode is 1 for a node that has as much as it should take, with room for a burst and for a lost peer
+     * @param lackMemory whether the load is that of most holders' memory, which no fault's work fills
      */
     int review(
             int count,
@@ -67,17 +68,18 @@ final class Headcount {
             List<NodeRecord> holders,
             Collection<NodeRecord> able,
             ToDoubleFunction<NodeRecord> loadOfNode,
+            boolean lackMemory,
             Situation situation) {
         long nowNanos = situation.nowNanos();
         double[] loads = holders.stream().mapToDouble(loadOfNode).sorted().toArray();
         load += ((loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]) - load) / SMOOTHING_ROUNDS;
         int next = Math.max(least, count);
         int most = Math.max(least, most(holders, able));
-        // Work that a fault makes is no reason to begin copying.
-        excessNanos =
-                load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
+        // Work that a fault makes is no reason to begin copying. But nor does a fault undo the load from before it.
+        boolean counts = situation.calm() || lackMemory;
+        excessNanos = load <= 1 ? 0 : excessNanos + (counts ? load * load * (double) (nowNanos - reviewedNanos) : 0);
         reviewedNanos = nowNanos;
-        if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
+        if (counts && excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
             int wanted = (int) Math.ceil(widen(next, step, holders, able, situation) * Math.max(1.5, load) / step);
             next = Math.max(next, Math.min(wanted, most / step) * step);
         } else if (situation.calm() && next > most && load * next < most) {

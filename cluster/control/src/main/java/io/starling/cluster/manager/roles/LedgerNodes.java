@@ -1,5 +1,6 @@
 package io.starling.cluster.manager.roles;
 
+import io.starling.cluster.manager.members.Flaps;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.shards.Shards;
@@ -35,12 +36,14 @@ final class LedgerNodes {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final Flaps flaps;
     private final Headcount headcount;
     private Set<String> chosen;
 
-    LedgerNodes(Configuration configuration, Roll roll, long nowNanos) {
+    LedgerNodes(Configuration configuration, Roll roll, Flaps flaps, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
+        this.flaps = flaps;
         headcount = new Headcount(configuration, LEAST, SHARE, nowNanos);
         chosen = Set.copyOf(configuration.keepers());
     }
@@ -84,6 +87,7 @@ final class LedgerNodes {
                         holders,
                         able,
                         node -> load(node, rows, othersHaveTime),
+                        lackMemory(holders),
                         situation));
         if (needed != configuration.ledgerNodes()) {
             change.setLedgerNodes(needed);
@@ -125,7 +129,7 @@ final class LedgerNodes {
     /** A keeper that is slow to read its disk is waited for, since it has its copies already. */
     boolean cannotStore(NodeRecord node) {
         boolean keeps = configuration.keepers().contains(Configuration.name(node));
-        return roll.keepsCrashing(node)
+        return flaps.includes(node)
                 || roll.of(node)
                         .filter(contact -> {
                             LedgerReport report = contact.beat().getLedger();
@@ -156,6 +160,14 @@ final class LedgerNodes {
                         .max()
                         .orElseThrow())
                 .orElse(0.0);
+    }
+
+    private boolean lackMemory(List<NodeRecord> holders) {
+        long full = holders.stream()
+                .flatMap(node -> roll.of(node).stream())
+                .filter(contact -> contact.memory().ledgerShare() > MOST_FULL)
+                .count();
+        return 2 * full > holders.size();
     }
 
     private double writesPerSecond() {

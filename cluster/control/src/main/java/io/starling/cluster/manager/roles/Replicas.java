@@ -1,6 +1,7 @@
 package io.starling.cluster.manager.roles;
 
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Flaps;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.memory.MemoryGauge;
@@ -61,11 +62,11 @@ public final class Replicas {
 
     private long plannedVersion;
 
-    public Replicas(Configuration configuration, Roll roll, Soundness soundness, long nowNanos) {
+    public Replicas(Configuration configuration, Roll roll, Soundness soundness, Flaps flaps, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
         this.soundness = soundness;
-        ledgerNodes = new LedgerNodes(configuration, roll, nowNanos);
+        ledgerNodes = new LedgerNodes(configuration, roll, flaps, nowNanos);
         feeders = new Feeders(configuration, roll, nowNanos);
         loneCopies = new LoneCopies(configuration, roll);
     }

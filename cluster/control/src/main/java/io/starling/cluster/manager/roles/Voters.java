@@ -25,12 +25,12 @@ public final class Voters {
 
     private final Configuration configuration;
     private final String self;
-    private final Predicate<NodeRecord> keepsCrashing;
+    private final Predicate<NodeRecord> flaps;
 
-    public Voters(Configuration configuration, String self, Predicate<NodeRecord> keepsCrashing) {
+    public Voters(Configuration configuration, String self, Predicate<NodeRecord> flaps) {
         this.configuration = configuration;
         this.self = self;
-        this.keepsCrashing = keepsCrashing;
+        this.flaps = flaps;
     }
 
     /** Only a wanted voter may succeed, since any other would hand the lead straight back. */
@@ -93,9 +93,7 @@ public final class Voters {
                 .toList();
         Function<NodeRecord, Fitness> fitness = node -> isAbsent(Configuration.name(node))
                 ? Fitness.ABSENT
-                : node.getMayVote()
-                        ? Fitness.of(node, voters).restingIf(keepsCrashing.test(node))
-                        : Fitness.DRAINING_HOLDER;
+                : node.getMayVote() ? Fitness.of(node, voters).restingIf(flaps.test(node)) : Fitness.DRAINING_HOLDER;
         List<NodeRecord> fit = candidates.stream()
                 .filter(node -> fitness.apply(node) == Fitness.FIT)
                 .toList();
