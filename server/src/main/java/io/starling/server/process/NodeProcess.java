@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cluster.agent.Agent;
 import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Cores;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
@@ -11,6 +12,7 @@ import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
 import io.starling.server.net.Tls;
+import io.starling.server.runtime.ForkedJobs;
 import io.starling.server.runtime.HeapWatch;
 import io.starling.server.runtime.Slots;
 import io.starling.server.runtime.ThreadPlatform;
@@ -82,7 +84,9 @@ public final class NodeProcess {
 
         Agent.finishRecovery(settings, slot -> folder.diskOf(Slots.name(slot)));
         // Only now, since a replay could take a copy beyond the step that a recovery has planned for it.
-        new FullDisk(folder.diskOf(Slots.name(Address.LEDGER)), settings.events(), platform.heapBytes()).makeRoom();
+        var cores = new Cores(platform.cores(), ForkedJobs::inParallel);
+        new FullDisk(folder.diskOf(Slots.name(Address.LEDGER)), settings.events(), platform.heapBytes(), cores)
+                .makeRoom();
         node = Node.start(settings, platform, folder.level(release), restart::countDown);
         if (publicPorts.isPresent()) {
             publicPorts.get().listen(node.admin(), node.ports(), platform.watchdog(), platform.room());

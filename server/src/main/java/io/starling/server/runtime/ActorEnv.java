@@ -16,14 +16,9 @@ import io.starling.server.transport.Frame;
 import io.starling.server.transport.Frames;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleConsumer;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -186,26 +181,9 @@ final class ActorEnv implements Env {
         return platform.coreShares.of(this, nanos());
     }
 
-    /** The actor's thread takes jobs too, so it never waits for a helper that has yet to wake. */
     @Override
     public void inParallel(int jobs, int threads, Job job) {
-        var next = new AtomicInteger();
-        IntConsumer work = thread -> {
-            for (int number = next.getAndIncrement(); number < jobs; number = next.getAndIncrement()) {
-                job.run(number, thread);
-            }
-        };
-        List<ForkJoinTask<?>> helpers = new ArrayList<>();
-        for (int thread = 1; thread < threads; thread++) {
-            int own = thread;
-            helpers.add(ForkJoinTask.adapt(() -> work.accept(own)).fork());
-        }
-        work.accept(0);
-        for (int i = helpers.size() - 1; i >= 0; i--) {
-            if (!helpers.get(i).tryUnfork()) {
-                helpers.get(i).join();
-            }
-        }
+        ForkedJobs.inParallel(jobs, threads, job);
     }
 
     @Override

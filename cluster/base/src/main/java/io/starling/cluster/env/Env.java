@@ -3,7 +3,7 @@ package io.starling.cluster.env;
 import io.starling.cluster.wire.Envelope;
 import java.util.random.RandomGenerator;
 
-/** One actor's window on the world. Only {@link #execute} and {@link #nanos} may be called from other threads. */
+/** One actor's window on the world. Only {@link #execute}, {@link #nanos} and {@link #inParallel} may be called from other threads. */
 public interface Env {
     Address self();
 
@@ -101,7 +101,7 @@ public interface Env {
     }
 
     /**
-     * Runs the jobs numbered from 0, on up to so many threads at once, and returns when all are done. The actor's own
+     * Runs the jobs numbered from 0, on up to so many threads at once, and returns when all are done. The caller's
      * thread is number 0. Jobs must not use this {@code Env}, nor anything that another job changes.
      */
     default void inParallel(int jobs, int threads, Job job) {

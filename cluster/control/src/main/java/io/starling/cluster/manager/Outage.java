@@ -57,12 +57,38 @@ final class Outage {
         }
     }
 
+    /** Nodes that read their disks are no cause for worry, so any other cause comes first. */
     private String describe(List<Integer> unserved) {
+        List<Integer> lacking = unserved.stream()
+                .filter(shard -> keepersOf(shard).stream().noneMatch(this::isReading))
+                .toList();
+        if (!lacking.isEmpty()) {
+            return describeLack(lacking);
+        }
+        List<String> reading = unserved.stream()
+                .flatMap(shard -> keepersOf(shard).stream())
+                .distinct()
+                .filter(this::isReading)
+                .sorted()
+                .toList();
+        return "Nodes are reading their logs after a start, and %d of the %d shards wait for that. Let them finish: %s."
+                .formatted(unserved.size(), Shards.COUNT, Problems.some(reading));
+    }
+
+    private boolean isReading(String node) {
+        NodeRecord member = configuration.member(node);
+        return (roll.of(node).isEmpty() || member == null || member.getHealth() != NodeRecord.Health.SILENT)
+                && roll.heardFrom(node)
+                        .filter(contact -> !contact.beat().hasLedger())
+                        .isPresent();
+    }
+
+    private String describeLack(List<Integer> unserved) {
         Optional<Integer> atRisk =
                 unserved.stream().filter(shard -> !hasAllTables(shard)).findFirst();
         int shard = atRisk.orElse(unserved.get(0));
         String advice = atRisk.isPresent()
-                ? "one of them must return with its disk, or finish reading it. If all are gone for good, see `starling recover`."
+                ? "one of them must return with its disk. If all are gone for good, see `starling recover`."
                 : "all of them run and have their data, but are behind. Check their links and disks, and wait."
                         + " Nothing is lost, unless several of those disks were rolled back.";
         return Configuration.LACKS_SHARDS

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import com.google.common.collect.Streams;
+import io.starling.cluster.env.Cores;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
@@ -35,8 +36,14 @@ public final class FullDisk {
     private final Disk disk;
     private final Retention retention;
     private final long heapBytes;
+    private final Cores cores;
 
     public FullDisk(Disk disk, Retention retention, long heapBytes) {
+        this(disk, retention, heapBytes, Cores.ONE);
+    }
+
+    public FullDisk(Disk disk, Retention retention, long heapBytes, Cores cores) {
+        this.cores = cores;
         this.disk = disk;
         this.retention = retention;
         this.heapBytes = heapBytes;
@@ -79,7 +86,7 @@ public final class FullDisk {
 
     /** As in {@link Checkpoints}, a shard's rows go once its checkpoint has them, and two copies have stored their step. Returns the newest step. */
     private Step thinLog() {
-        var found = new LedgerRecovery(disk, 0);
+        var found = new LedgerRecovery(disk, 0).on(cores);
         LogByStep log = found.survey();
         NavigableMap<Long, Long> shardsByNumber = new TreeMap<>();
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -124,7 +131,7 @@ public final class FullDisk {
 
     /** Leaves half of the room for thinning the log. Returns whether it has saved any copy. */
     private boolean saveSome() {
-        var found = new LedgerRecovery(disk, 0).within(heapBytes);
+        var found = new LedgerRecovery(disk, 0).on(cores).within(heapBytes);
         FenceStore fences = found.run(retention);
         // Their checkpoints will free far more, so events may take half of what is left.
         long eventsLeave = disk.freeBytes() / 2;

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Cores;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.Retention;
@@ -44,7 +45,7 @@ public final class Ledger implements Actor {
         long startNanos = env.nanos();
         long mostBacklogBytes = heapBytes / HEAP_PER_BACKLOG;
         Env.Lane lane = env.newLane("checkpoints");
-        var recovery = new LedgerRecovery(env.disk(), env.random().nextLong());
+        var recovery = new LedgerRecovery(env.disk(), env.random().nextLong()).on(Cores.of(env));
         var fences = new AtomicReference<FenceStore>();
         lane.submit(() -> fences.set(recovery.within(heapBytes).run(retention)), () -> {
             if (recovery.copies.count() > 0) {

@@ -1,11 +1,11 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.env.Cores;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.Format1Files;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.StoredFiles;
-import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.rows.DiskFormat;
@@ -13,13 +13,14 @@ import io.starling.cluster.rows.Malformed;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CheckpointHead;
-import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
 import io.starling.cluster.wire.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Rebuilds a node's copies and its backlog from its checkpoints and its log, off the actor's thread.
@@ -43,7 +44,7 @@ final class LedgerRecovery {
     private final Disk disk;
     private final long hashSeed;
     private long heapBytes = Long.MAX_VALUE;
-    private final Applier applier = new Applier(null);
+    private Cores cores = Cores.ONE;
 
     LedgerRecovery(Disk disk, long hashSeed) {
         this.disk = disk;
@@ -57,13 +58,21 @@ final class LedgerRecovery {
         return this;
     }
 
+    LedgerRecovery on(Cores shared) {
+        cores = shared;
+        return this;
+    }
+
     /** Returns the fences and their events. */
     FenceStore run(Retention retention) {
-        var fences = new FenceStore(disk, retention, copies);
-        LogByStep log = survey();
+        var store = new AtomicReference<FenceStore>();
+        var surveyed = new AtomicReference<LogByStep>();
+        cores.runAll(() -> store.set(new FenceStore(disk, retention, copies)), () -> surveyed.set(survey()));
+        FenceStore fences = Objects.requireNonNull(store.get());
+        LogByStep log = Objects.requireNonNull(surveyed.get());
         log.readUndecided(backlog.head(), this::vouchFor);
         logged.forEachDecided(backlog.head(), (batch, shards) -> backlog.parked.merge(batch, shards, Masks::or));
-        replay(log, fences);
+        new Replay(copies, fences, backlog, heapBytes, cores).run(log);
         for (ShardCopy copy : copies) {
             copy.stranded |= !fences.covers(copy);
             copy.stored = copy.stranded ? ShardCopy.NONE : copy.step;
@@ -75,11 +84,8 @@ final class LedgerRecovery {
     /** Loads the checkpoints and reads the log once. No copy takes a step. */
     LogByStep survey() {
         List<String> names = disk.list();
-        for (int shard = 0; shard < Shards.COUNT && !names.isEmpty(); shard++) {
-            disputed |= names.contains(LedgerFiles.dispute(shard)) ? Masks.of(shard) : 0;
-            if (names.contains(LedgerFiles.checkpoint(shard))) {
-                readCheckpoint(disk, shard, hashSeed).ifPresent(copy -> copies.set(copy.shard, copy));
-            }
+        if (!names.isEmpty()) {
+            readCheckpoints(names);
         }
         var log = new LogByStep(disk);
         for (String name : names) {
@@ -94,6 +100,19 @@ final class LedgerRecovery {
             }
         }
         return log;
+    }
+
+    private void readCheckpoints(List<String> names) {
+        var read = new ShardCopy[Shards.COUNT];
+        cores.share(Shards.COUNT, (shard, thread) -> {
+            if (names.contains(LedgerFiles.checkpoint(shard))) {
+                readCheckpoint(disk, shard, hashSeed).ifPresent(copy -> read[shard] = copy);
+            }
+        });
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            disputed |= names.contains(LedgerFiles.dispute(shard)) ? Masks.of(shard) : 0;
+            copies.set(shard, read[shard]);
+        }
     }
 
     private boolean hasNotStarted(int shard) {
@@ -164,48 +183,5 @@ final class LedgerRecovery {
             batch.synced = batch.shards;
             batch.loggedBy = 0;
         }
-    }
-
-    private void replay(LogByStep log, FenceStore fences) {
-        var window = new StepBacklog();
-        for (long step = leastStepFrom(0); step != Long.MAX_VALUE; step = leastStepFrom(step + 1)) {
-            window.dropThrough(step);
-            log.readStep(step + 1, window);
-            for (ShardCopy copy : copies) {
-                KnownStep next = copy.step == step && fences.covers(copy) && !waitsForRoom(copy)
-                        ? window.ready(step + 1, copy.shard)
-                        : null;
-                if (next != null) {
-                    fences.beforeStep(next, (batch, results) -> {});
-                    fences.beforeSteps(copy);
-                    copy.take(next, fences.catalog, applier, (batch, exceptions) -> {});
-                    if (!copy.newEvents.isEmpty()) {
-                        fences.checkFits(heapBytes);
-                        fences.afterSteps(copy);
-                        fences.trimAfterReplayedStep(copy, backlog.head().getLevel());
-                    }
-                }
-            }
-            fences.prune();
-        }
-    }
-
-    /** Events without room stay in memory. The copy stops where the backlog can take it further, or before they fill the heap. */
-    private boolean waitsForRoom(ShardCopy copy) {
-        return !copy.newEvents.isEmpty()
-                && (copy.step >= backlog.stored()
-                        || copy.newEvents.stream()
-                                        .mapToLong(EventRecord::getSerializedSize)
-                                        .sum()
-                                > heapBytes / 4 / copies.count());
-    }
-
-    /** The lowest step of the copies that have reached this one. The others have come to a gap. */
-    private long leastStepFrom(long step) {
-        long least = Long.MAX_VALUE;
-        for (ShardCopy copy : copies) {
-            least = copy.step < step ? least : Math.min(least, copy.step);
-        }
-        return least;
     }
 }

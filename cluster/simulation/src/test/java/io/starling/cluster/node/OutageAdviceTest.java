@@ -10,7 +10,6 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutageAdviceTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -44,9 +43,6 @@ class OutageAdviceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K143: a node that is reading its log looks like one without its data",
-            withExceptions = AssertionError.class)
     void norAreCopiesThatAreStillBeingRead() {
         List<String> six = List.of("a", "b", "c", "d", "e", "f");
         six.forEach(name -> nodes.start(name, ALL));
@@ -68,5 +64,6 @@ class OutageAdviceTest {
         checkState(nodes.place("a", 1) == Outcome.DUPLICATE, "It needed no help");
 
         assertThat(problems).noneMatch(problem -> problem.contains("starling recover"));
+        assertThat(problems.get(0)).startsWith("Nodes are reading their logs").endsWith("a, b, c, d, e, f.");
     }
 }
