@@ -49,3 +49,29 @@ tests:
       - {series: starling_writes_total, values: 0+0x70}
     alert_rule_test:
       - {eval_time: 11m, alertname: StarlingReportsStopped}
+  - name: a full disk fires within 30 s, and a node that has not looked at its disk does not
+    interval: 10s
+    input_series:
+      - {series: 'starling_disk_room_bytes{instance="a"}', values: 5e9+0x60 0+0x9}
+      - {series: 'starling_disk_capacity_bytes{instance="a"}', values: 2e10+0x70}
+      - {series: 'starling_disk_room_bytes{instance="b"}', values: 0+0x70}
+      - {series: 'starling_disk_capacity_bytes{instance="b"}', values: 0+0x70}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: StarlingDiskFull}
+      - eval_time: 10m30s
+        alertname: StarlingDiskFull
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "The disk of a is too full to store writes. Enlarge it, or free some room."}
+  - name: any problem of the status fires once it has lasted
+    interval: 10s
+    input_series:
+      - {series: starling_problems, values: 0+0x60 1+0x40}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: StarlingHasProblems}
+      - eval_time: 15m30s
+        alertname: StarlingHasProblems
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The cluster has had problems for five minutes. `starling status` and the leader's log name them."

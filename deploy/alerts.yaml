@@ -16,6 +16,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No snapshot is being committed, so nothing is served. Bring back a majority of the nodes.
+      - alert: StarlingHasProblems
+        # Whatever `status` lists, such as lost events, or too many copies in one zone.
+        expr: max(starling_problems) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has had problems for five minutes. `starling status` and the leader's log name them."
       - alert: StarlingCopiesMissing
         expr: max(starling_thin_shards) > 0
         for: 5m
@@ -60,7 +67,7 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: Over 1% of writes are refused or unknown. Add nodes if threads are busy.
+          summary: Over 1% of writes are refused or unknown. See `starling status`.
       - alert: StarlingMemoryFilling
         expr: max(starling_memory_fullness_ratio) > 0.75
         for: 1m
@@ -78,6 +85,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.actor }} thread of {{ $labels.instance }} has no time to spare. Add nodes."
+      - alert: StarlingDiskFilling
+        expr: starling_disk_room_bytes < 0.1 * starling_disk_capacity_bytes and starling_ledger_copies > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has room for only {{ $value | humanize1024 }}B of writes. Enlarge it."
+      - alert: StarlingDiskFull
+        expr: starling_disk_room_bytes == 0 and starling_disk_capacity_bytes > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is too full to store writes. Enlarge it, or free some room."
+      - alert: StarlingFilesDamaged
+        expr: increase(starling_ledger_damaged_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged files, which its log names. Check its disk."
       - alert: StarlingDiskSlow
         expr: histogram_quantile(0.99, rate(starling_ledger_sync_seconds_bucket[5m])) > 0.05
         for: 10m

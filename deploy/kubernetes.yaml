@@ -114,7 +114,7 @@ spec:
           # As /readyz, but a restarted node passes only once it has caught up and the next may go. A rollout and the
           # disruption budget wait for that. After a rollout of a new release, run `starling upgrade`.
           readinessProbe:
-            httpGet: {path: /settledz, port: api, scheme: HTTPS}
+            httpGet: {path: "/settledz?once=true", port: api, scheme: HTTPS}
             periodSeconds: 2
           resources:
             requests: {cpu: "4", memory: 4Gi}

@@ -40,7 +40,7 @@ final class StatusReport {
 
     String text() {
         if (cluster.getOneSpace()) {
-            findings("Space:       ", troubles(), "nothing is late");
+            findings("Space:       ", cluster.getProblemsList(), "nothing is late");
             spaces();
             forwarders();
             return text.toString();
@@ -129,37 +129,6 @@ final class StatusReport {
                 + node.getGateway().getStreams() + " streams" + (node.getVoter() ? " and a vote" : " and no vote");
     }
 
-    /** What is wrong with the cluster itself, in words. */
-    List<String> troubles() {
-        List<String> ours = new ArrayList<>(cluster.getProblemsList());
-        for (NodeStatus node : cluster.getNodesList()) {
-            GatewayStatus gateway = node.getGateway();
-            if (behindMs(node) >= LATE_MS) {
-                ours.add("Regions on " + node.getName() + " are " + behindMs(node)
-                        + " ms behind, and its busiest thread works " + percent(busiest(node)) + " of the time.");
-            }
-            if (gateway.getLateQueries() > 0) {
-                ours.add("At gateway " + node.getApi() + ", " + gateway.getLateQueries() + " of " + gateway.getQueries()
-                        + " standing queries wait for the cluster.");
-            } else if (gateway.getQueries() > 0 && gateway.getAgeMs() >= LATE_MS) {
-                ours.add("Results at gateway " + node.getApi() + " are " + gateway.getAgeMs() + " ms old.");
-            }
-            if (gateway.getUnreachableHostsCount() > 0) {
-                ours.add("Gateway " + node.getApi() + " cannot reach region "
-                        + String.join(", ", gateway.getUnreachableHostsList()) + ".");
-            }
-            if (gateway.getSlowHostsCount() > 0) {
-                ours.add("Gateway " + node.getApi() + " has moved its queries off region "
-                        + String.join(", ", gateway.getSlowHostsList()) + ", since twins are ahead.");
-            }
-            if (gateway.getRestingQueries() > 0) {
-                ours.add("Gateway " + node.getApi() + " has set " + gateway.getRestingQueries()
-                        + " standing queries aside, for lack of time or memory.");
-            }
-        }
-        return ours;
-    }
-
     private void verdict() {
         List<String> theirs = new ArrayList<>();
         for (NodeStatus node : cluster.getNodesList()) {
@@ -170,7 +139,10 @@ final class StatusReport {
                                 + " subscribers read too slowly. They get merged changes, and delay nobody else.");
             }
         }
-        findings("Cluster:     ", troubles(), "healthy, and nothing is late");
+        findings("Cluster:     ", cluster.getProblemsList(), "healthy, and nothing is late");
+        if (!cluster.getStopObstacle().isEmpty()) {
+            text.append("Restarts:    stop no node now: " + cluster.getStopObstacle() + "\n");
+        }
         findings("Subscribers: ", theirs, "all keep up");
         List<String> limited = cluster.getSpacesList().stream()
                 .filter(space -> space.getUse().getRefusalsPerSecond() > 0)

@@ -27,6 +27,7 @@ class StatusReportTest {
     void blamesALateNodeAndKeepsItAndTheMovesInAShortTable() {
         cluster.getNodesBuilder(1)
                 .addHosts(HostStatus.newBuilder().setBehindMs(900).setBusy(0.99));
+        cluster.addProblems("The regions of two are 900 ms behind.");
         cluster.addRegions(
                 RegionStatus.newBuilder().setId(11).setPhase("serving").setBusy(0.5));
         cluster.addRegions(RegionStatus.newBuilder().setId(12).setPhase("building"));
@@ -34,12 +35,19 @@ class StatusReportTest {
         assertThat(report(1))
                 .startsWith("Cluster:     TROUBLE")
                 .contains(
-                        "Regions on two are 900 ms behind",
+                        "The regions of two are 900 ms behind",
                         "Subscribers: all keep up",
                         "\ntwo ",
                         "\n12 ",
                         "1 more regions")
                 .doesNotContain("\none ", "\n11 ");
+    }
+
+    @Test
+    void saysWhyNoNodeShouldStop() {
+        cluster.setStopObstacle("two is stopping");
+
+        assertThat(report(20)).contains("\nRestarts:    stop no node now: two is stopping\n");
     }
 
     @Test
@@ -51,18 +59,15 @@ class StatusReportTest {
     }
 
     @Test
-    void namesTheDearestQueriesAndTheHostsOutOfReach() {
+    void namesTheDearestQueries() {
         cluster.getNodesBuilder(0)
                 .getGatewayBuilder()
-                .addUnreachableHosts("host 0 of two")
                 .addDearest(DearQuery.newBuilder()
                         .setName("all\nof it")
                         .setBusy(0.4)
                         .setResting("No time."));
 
-        assertThat(report(20))
-                .contains("Gateway one:7000 cannot reach region host 0 of two.", "40%", "set aside: No time.")
-                .doesNotContain("all\nof it");
+        assertThat(report(20)).contains("40%", "set aside: No time.").doesNotContain("all\nof it");
     }
 
     @Test

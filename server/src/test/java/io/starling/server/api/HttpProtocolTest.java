@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(Served.PATIENCE_SECONDS)
 class HttpProtocolTest {
@@ -275,9 +274,6 @@ class HttpProtocolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K145: a process that has been settled once never asks again",
-            withExceptions = AssertionError.class)
     void aNodeIsNoLongerSettledOnceAnotherHasDied() throws Exception {
         cluster.self = NodeStatus.newBuilder().setCaughtUp(true).build();
         checkState(served.get("/settledz").statusCode() == 200);
@@ -285,6 +281,23 @@ class HttpProtocolTest {
         cluster.unsettled = "Node b is absent, and its copies are not replaced.";
 
         assertThat(served.get("/settledz").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aReadinessProbeWaitsForTheRepairAfterAStartButDoesNotFailWithANeighbour() throws Exception {
+        cluster.self = NodeStatus.newBuilder().setCaughtUp(true).build();
+        cluster.unsettled = "some shards are still getting their third copy";
+        assertThat(served.get("/settledz?once=true").statusCode()).isEqualTo(503);
+        cluster.unsettled = "";
+        cluster.stopObstacle = "b is stopping";
+        assertThat(served.get("/settledz?once=true").statusCode()).isEqualTo(200);
+        assertThat(served.get("/settledz").body()).contains("b is stopping");
+
+        cluster.unsettled = "b is absent";
+
+        assertThat(served.get("/settledz?once=true").statusCode()).isEqualTo(200);
+        assertThat(served.get("/settledz", "User-Agent", "kube-probe/1.34").statusCode())
+                .isEqualTo(200);
     }
 
     @Test

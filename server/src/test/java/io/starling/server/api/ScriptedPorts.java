@@ -89,6 +89,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile NodeStatus self = NodeStatus.getDefaultInstance();
     volatile String nodeApi = "";
     volatile String unsettled = "";
+    volatile String stopObstacle = "";
     volatile Optional<String> outage = Optional.empty();
     volatile boolean lasting;
     volatile Optional<String> spaceEnd = Optional.empty();
@@ -314,6 +315,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         leader.execute(() -> reply.done(ClusterStatus.newBuilder()
                 .addNodes(self.toBuilder().setName(nodeName).setApi(nodeApi))
                 .setUnsettled(unsettled)
+                .setStopObstacle(stopObstacle)
                 .build()));
     }
 

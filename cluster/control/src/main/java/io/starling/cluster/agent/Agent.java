@@ -29,6 +29,7 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.NodeRemains;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
+import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Seat;
 import io.starling.model.ClusterId;
 import java.util.List;
@@ -270,6 +271,13 @@ public final class Agent implements Actor {
                                 .formatted(border.levelAtStart, next.getLevel()));
                 return;
             }
+        }
+        if (settings.gateway() && !next.getFullDisks().equals(poll.getFullDisks())) {
+            env.send(
+                    new Address(settings.name(), Address.WRITES),
+                    Envelope.newBuilder()
+                            .setReport(Report.newBuilder().setFullDisks(next.getFullDisks()))
+                            .build());
         }
         poll = next.toBuilder().clearView().build();
         reach.onPoll(from, next);

@@ -33,7 +33,7 @@ final class Reports {
             }
             case WRITES -> writes = report.getWrites();
             case QUERIES -> queries = report.getQueries();
-            case BARRIER, CUT_OFF, OWN_MAJORITY, OF_NOT_SET -> {}
+            case BARRIER, CUT_OFF, OWN_MAJORITY, FULL_DISKS, OF_NOT_SET -> {}
         }
         return false;
     }

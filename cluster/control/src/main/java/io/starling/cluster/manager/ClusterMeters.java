@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
 
 /** The metrics of the cluster as a whole. Only the leader's are not 0. */
 final class ClusterMeters {
+    final DoubleConsumer problems;
+
     private final DoubleConsumer leading;
     private final DoubleConsumer members;
     private final DoubleConsumer regions;
@@ -36,6 +38,7 @@ final class ClusterMeters {
         forwarderSeconds = meters.gauges(
                 "forwarder_behind_seconds", "The age of each forwarder's cursor, on the leader.", "forwarder");
         leading = meters.gauge("leader", "1 on the node that leads the sequencer.");
+        problems = meters.gauge("problems", "How many problems `starling status` lists, on the leader.");
         members = meters.gauge("members", "Member nodes, on the leader.");
         regions = meters.gauge("cluster_regions", "Regions in any phase, on the leader.");
         thinShards = meters.gauge("thin_shards", "Shards with fewer than three up-to-date copies, on the leader.");
@@ -76,7 +79,8 @@ final class ClusterMeters {
 
     void clear() {
         update(FenceStatus.getDefaultInstance());
-        List.of(leading, members, regions, thinShards, fullness, paceSeconds).forEach(gauge -> gauge.accept(0));
+        List.of(leading, problems, members, regions, thinShards, fullness, paceSeconds)
+                .forEach(gauge -> gauge.accept(0));
         sourceSeconds.accept(Map.of());
         shortNodes.values().forEach(gauges -> gauges.accept(Map.of()));
     }

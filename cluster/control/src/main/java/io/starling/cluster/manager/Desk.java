@@ -112,7 +112,7 @@ final class Desk {
             refuseForAbsent(caller, "it is absent. Undo its drain once it has returned");
         } else if (planner.upgrades.ask(call.getUpgrade())) {
             hurried = true;
-        } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
+        } else if (canDescribe()) {
             answerWithStatus(caller);
         }
     }
@@ -193,7 +193,11 @@ final class Desk {
                                 List.of(Configuration.name(node), node.getApi()).contains(request.getNode()));
     }
 
-    private ClusterStatus describe() {
+    boolean canDescribe() {
+        return news.hasTimeOffsetMicros() && configuration.cluster() != 0;
+    }
+
+    ClusterStatus describe() {
         return new StatusReport(configuration, roll, planner, news, self, nowNanos).build();
     }
 

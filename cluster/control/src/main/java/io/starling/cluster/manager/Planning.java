@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the planner, the views and the operators' calls in turns on a thread of their own. These take long in a large cluster,
@@ -38,12 +39,14 @@ final class Planning {
     /**
      * @param pace the part of each advice that comes from the planner
      * @param decision a change, and who should vote or lead
+     * @param fullDisks as in a poll
      */
     record Outcome(
             Advice pace,
             Optional<Advice> decision,
             List<Delivery> views,
             Map<String, MapOrders> mapOrders,
+            String fullDisks,
             List<Desk.Answer> answers) {}
 
     /** What the leader knew as a turn began. */
@@ -56,7 +59,9 @@ final class Planning {
     private final Views views;
     private final Planner planner;
     private final Desk desk;
+    private final ProblemWatch problems;
     private boolean changing;
+    private String fullDisks = "";
 
     /** These wait for the next turn, and belong to the actor's thread. */
     private final List<Reconfiguration> committed = new ArrayList<>();
@@ -80,6 +85,7 @@ final class Planning {
         planner = new Planner(
                 configuration, roll, views, maps, settings.name(), env.incarnation(), env.level(), random, now);
         desk = new Desk(configuration, roll, planner, settings.name(), env::nanos);
+        problems = new ProblemWatch(LoggerFactory.getLogger(Problems.class), meters.problems, env::nanos);
     }
 
     /** Only between turns. */
@@ -145,7 +151,21 @@ final class Planning {
                 (plans || desk.isHurried()) && moment.hasMajority && moment.news.hasTimeOffsetMicros() && !changing
                         ? decide(moment)
                         : Optional.empty();
-        return new Outcome(pace(), decision, delivers ? lackingViews() : List.of(), mapOrders(), desk.takeAnswers());
+        if (plans) {
+            fullDisks =
+                    new FullDisks(configuration, roll, moment.nanos).refusal().orElse("");
+            problems.lookIfDue(() -> problemsAt(moment));
+        }
+        return new Outcome(
+                pace(), decision, delivers ? lackingViews() : List.of(), mapOrders(), fullDisks, desk.takeAnswers());
+    }
+
+    private List<String> problemsAt(Moment moment) {
+        if (!moment.hasMajority) {
+            return List.of(
+                    "This node leads, but hears from too few nodes to serve. `starling status` names the others.");
+        }
+        return desk.canDescribe() ? GatewayProblems.withOthers(desk.describe()) : List.of();
     }
 
     private Optional<Advice> decide(Moment moment) {

@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Describes the cluster as its leader sees it. */
@@ -58,13 +59,16 @@ final class StatusReport {
     }
 
     ClusterStatus build() {
+        Optional<String> repair = planner.stops.repair();
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setClusterId(Long.toHexString(configuration.cluster()))
                 .setLeader(leader)
                 .setLevel(configuration.level())
                 .setVersion(configuration.version())
                 .setUpgradeObstacle(planner.upgrades.obstacle().orElse(""))
-                .setUnsettled(planner.stops.repair().orElse(""))
+                .setUnsettled(repair.orElse(""))
+                .setStopObstacle(repair.or(new NextStop(configuration, roll, planner, news)::obstacle)
+                        .orElse(""))
                 .addAllSources(news.getSourcesList())
                 .setClockGapMicros(news.getClockGapMicros())
                 .addAllDowntimes(news.getDowntimesList())
@@ -79,6 +83,8 @@ final class StatusReport {
         status.addAllLost(describeLost());
         var fences = new FenceSummary(roll, news.getSnapshot(), nowNanos);
         status.setFences(fences.status());
+        var fullDisks = new FullDisks(configuration, roll, nowNanos);
+        fullDisks.refusal().ifPresent(status::addProblems);
         List<String> problems = new Problems(configuration, roll, planner.membership, news)
                 .of(
                         status,
@@ -88,7 +94,7 @@ final class StatusReport {
                                         planner.soundness.problems(),
                                         planner.stops.problems(news),
                                         stalledDisks(),
-                                        fullDisks(),
+                                        fullDisks.problems(),
                                         fences.problems(),
                                         planner.fullness.problems(),
                                         planner.regions.problems(),
@@ -136,14 +142,6 @@ final class StatusReport {
                 .filter(contact -> contact.beat().getLedger().getSyncNanos() > STALLED_NANOS)
                 .map(contact -> "The disk of " + Configuration.name(contact.node())
                         + " takes seconds for a sync, or has stopped.")
-                .toList();
-    }
-
-    private List<String> fullDisks() {
-        return roll.answering(nowNanos).stream()
-                .filter(contact -> contact.beat().getLedger().getFullNanos() > STALLED_NANOS)
-                .map(contact -> "The disk of " + Configuration.name(contact.node())
-                        + " is nearly full, so it stores no new writes. Enlarge it.")
                 .toList();
     }
 

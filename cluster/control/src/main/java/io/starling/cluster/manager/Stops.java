@@ -182,7 +182,7 @@ final class Stops {
                 && !news.getLaggingVotersList().contains(Configuration.name(node));
     }
 
-    private static boolean isStopping(NodeRecord node) {
+    static boolean isStopping(NodeRecord node) {
         return node.getDrain() == NodeRecord.Drain.BRIEF || node.getLeaving();
     }
 }

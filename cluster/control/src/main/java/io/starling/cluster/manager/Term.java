@@ -61,6 +61,7 @@ final class Term {
     private Distance distance;
     private Advice pace;
     private Map<String, MapOrders> mapOrders = Map.of();
+    private String fullDisks = "";
     private boolean hurried;
 
     /** It takes long to poll a large cluster, so that waits for the first cut, or for the first tick. */
@@ -180,6 +181,7 @@ final class Term {
         }
         pace = outcome.pace();
         mapOrders = outcome.mapOrders();
+        fullDisks = outcome.fullDisks();
         outcome.decision().ifPresent(decision -> tell(advice().mergeFrom(decision)));
         outcome.views().forEach(this::deliver);
         outcome.answers()
@@ -278,7 +280,7 @@ final class Term {
                     .ifPresent(poll::setDrained);
         }
         if (member != null && Configuration.isGateway(member)) {
-            addAges(poll);
+            addAges(poll.setFullDisks(fullDisks));
             roll.distanceOf(node, distance).ifPresent(poll::setDistance);
         }
         return poll;

@@ -23,6 +23,7 @@ final class DiskRoom {
 
     private long tableBytes;
     private long freeBytes;
+    private long capacityBytes;
 
     DiskRoom(Disk disk) {
         measure(disk).run();
@@ -30,10 +31,11 @@ final class DiskRoom {
 
     /** Blocks. The result takes effect when the task is run. */
     private Runnable measure(Disk disk) {
-        long margin = Math.min(MOST_MARGIN_BYTES, disk.capacityBytes() / 8);
+        long capacity = disk.capacityBytes();
         long free = disk.freeBytes();
         return () -> {
-            marginBytes = margin;
+            capacityBytes = capacity;
+            marginBytes = Math.min(MOST_MARGIN_BYTES, capacity / 8);
             freeBytes = free;
         };
     }
@@ -45,7 +47,20 @@ final class DiskRoom {
 
     /** Whether new batches may take so much. */
     boolean fits(long bytes) {
-        return bytes <= freeBytes - tableBytes - marginBytes;
+        return bytes <= roomBytes();
+    }
+
+    /** For new batches. It can be negative. */
+    long roomBytes() {
+        return freeBytes - tableBytes - marginBytes;
+    }
+
+    long freeBytes() {
+        return freeBytes;
+    }
+
+    long capacityBytes() {
+        return capacityBytes;
     }
 
     /** Committed batches may take part of the margin, since a copy that lacks one cannot go on. */

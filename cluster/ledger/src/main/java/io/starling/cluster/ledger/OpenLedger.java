@@ -44,6 +44,7 @@ final class OpenLedger {
     private final long mostBacklogBytes;
     private final ShardWatcher watcher;
     private final DiskRoom diskRoom;
+    private final RoomWatch roomWatch;
     private final SharedLog log;
     private final LoggedBatches logged;
     private final BatchIntake intake;
@@ -93,6 +94,7 @@ final class OpenLedger {
         backlog = recovery.backlog;
         logged = new LoggedBatches(env, lane, recovery.logged);
         diskRoom = fenceStore.room;
+        roomWatch = new RoomWatch(env.meters(), diskRoom);
         diskRoom.reserveFor(copies, fenceStore);
         log = new SharedLog(env, copies, recovery.segments, logged, diskRoom, this::onSync);
         var hedges = new Hedges();
@@ -365,6 +367,7 @@ final class OpenLedger {
         diskRoom.reserveFor(copies, fences.store);
         log.tick();
         fullNanos = log.fits(0) && !fences.store.lacksRoom() ? 0 : fullNanos + TICK_NANOS;
+        roomWatch.tick(fullNanos);
         fences.tick();
         handovers.tick();
         cutter.tick();

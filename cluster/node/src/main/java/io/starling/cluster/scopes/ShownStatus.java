@@ -6,6 +6,7 @@ import io.starling.api.v1.ForwarderStatus;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.SourceStatus;
+import io.starling.cluster.manager.GatewayProblems;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.spaces.Accounts;
@@ -60,7 +61,8 @@ final class ShownStatus {
         if (sight.space().isPresent() && shown.getSpacesCount() == 1) {
             shown.getFencesBuilder().setFences(shown.getSpaces(0).getUse().getFences());
         }
-        return shown.addAllProblems(whole.getProblemsList().stream()
+        List<String> problems = sight.cluster() ? GatewayProblems.withOthers(whole) : whole.getProblemsList();
+        return shown.addAllProblems(problems.stream()
                         .flatMap(line -> problem(line).stream())
                         .distinct()
                         .toList())

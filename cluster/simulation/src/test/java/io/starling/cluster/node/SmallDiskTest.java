@@ -192,7 +192,6 @@ class SmallDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K146: only the status tells of the disks' room", withExceptions = AssertionError.class)
     void aWriteThatFailsForFullDisksIsToldSo() {
         var cluster = new Disaster(1, 3);
         cluster.move("a", 10);

@@ -21,13 +21,13 @@ import java.util.function.LongSupplier;
 /** Where a request begins and ends. On its caller's thread, it is either refused, or packed and queued for the actor. */
 final class Entrance implements Piece.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
-    static final String OVERLOADED = "The cluster is overloaded. Send the writes again after the delay.";
     private static final String PAST_DEADLINE =
             "The writes came after the deadline that their sender gave. Send them again, with a later one.";
 
     private final Env env;
     private final SpaceLimits limits;
     private final Lease lease;
+    private final Excuses excuses;
     private final Packers packers;
     private final RequestQueue queue;
     private final TicketBook book;
@@ -50,6 +50,7 @@ final class Entrance implements Piece.Listener {
             Env env,
             SpaceLimits limits,
             Lease lease,
+            Excuses excuses,
             Packers packers,
             RequestQueue queue,
             TicketBook book,
@@ -61,6 +62,7 @@ final class Entrance implements Piece.Listener {
         this.env = env;
         this.limits = limits;
         this.lease = lease;
+        this.excuses = excuses;
         this.packers = packers;
         this.queue = queue;
         this.book = book;
@@ -162,7 +164,7 @@ final class Entrance implements Piece.Listener {
         reply.accept(EncodedReply.refusal(
                 request,
                 stampTime,
-                refusal.orElse(givenUp ? PAST_DEADLINE : behindFailure.orElse(OVERLOADED)),
+                refusal.orElse(givenUp ? PAST_DEADLINE : behindFailure.orElseGet(excuses::forBacklog)),
                 outage.isPresent() ? UNAVAILABLE_RETRY_MS : Piece.RETRY_AFTER_MS));
     }
 

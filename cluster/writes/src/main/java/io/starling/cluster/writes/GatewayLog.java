@@ -36,6 +36,7 @@ final class GatewayLog {
     private final Env env;
     private final CommonRows common;
     private final CopyLinks links;
+    private final Excuses excuses;
     private final SnapshotTimes times;
     private final DoubleConsumer gatherSeconds;
     private final BatchEncoder encoder;
@@ -66,6 +67,7 @@ final class GatewayLog {
             CommonRows common,
             Env env,
             CopyLinks links,
+            Excuses excuses,
             SnapshotTimes times,
             BatchEncoder encoder,
             Credit credit,
@@ -75,6 +77,7 @@ final class GatewayLog {
         this.env = env;
         this.common = common;
         this.links = links;
+        this.excuses = excuses;
         this.times = times;
         gatherSeconds = env.meters()
                 .histogram("stage_gather_seconds", "Time from a request's arrival until its batch was sent.");
@@ -258,13 +261,13 @@ final class GatewayLog {
 
     /** Comes before each beat too, which after a stall would let old writes apply as if they were new. */
     void giveUpOverdue() {
-        fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
+        fail(PATIENCE_NANOS, excuses.forSilence());
     }
 
     void expire() {
         giveUpOverdue();
         if (log != null) {
-            lanes.forEach(lane -> lane.shed(env.nanos()));
+            lanes.forEach(lane -> lane.shed(excuses.forBacklog(), env.nanos()));
         } else {
             turnAwayLive();
         }
@@ -273,9 +276,7 @@ final class GatewayLog {
     /** Without a log, a live write waits only while its sender still has the time to retry it elsewhere unnoticed. */
     private void turnAwayLive() {
         while (live.waitNanos(env.nanos()) >= Freshness.GRACE_NANOS / 3) {
-            live.waiting
-                    .removeFirst()
-                    .turnAway("The node is out of touch with its cluster's leader. Try another node.");
+            live.waiting.removeFirst().turnAway(excuses.forNoLog());
         }
     }
 

@@ -138,10 +138,10 @@ final class Lane {
     }
 
     /** Refuses what has waited for too long, but not the rest of a request. Call it several times a second. */
-    void shed(long nowNanos) {
+    void shed(String why, long nowNanos) {
         overload.onWait(waitNanos(nowNanos), nowNanos);
         while (overload.givesUp(waitNanos(nowNanos), nowNanos) && !waiting.getFirst().request.begun) {
-            waiting.removeFirst().refuse(Entrance.OVERLOADED);
+            waiting.removeFirst().refuse(why);
         }
     }
 

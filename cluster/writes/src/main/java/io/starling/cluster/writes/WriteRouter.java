@@ -45,6 +45,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Lease lease;
     private final ShardMap shardMap = new ShardMap();
     private final SnapshotTimes times = new SnapshotTimes();
+    private final Excuses excuses = new Excuses();
     private final Packers packers;
     private final Entrance entrance;
     private final Sieve sieve;
@@ -90,11 +91,18 @@ public final class WriteRouter implements Actor, WritePort {
         failures = new FailedWrites(env, voice, spaces.accounts, packers);
         late = new LateWrites(env, voice, spaces.accounts, sieve, times);
         var limits = new SpaceLimits(env, spaces.accounts, voice.book);
-        entrance = new Entrance(env, limits, lease, packers, requests, voice.book, failures, credit);
+        entrance = new Entrance(env, limits, lease, excuses, packers, requests, voice.book, failures, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
         log = new GatewayLog(
-                common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit, spaces.turns);
+                common,
+                env,
+                links,
+                excuses,
+                times,
+                new BatchEncoder(env, packers.seed, times::newest),
+                credit,
+                spaces.turns);
 
         beats = new Beats(env, requests, log, times, sources, voice);
         reads = new LedgerReads(env, shardMap, lease);
@@ -240,6 +248,8 @@ public final class WriteRouter implements Actor, WritePort {
     private void onReport(Report report) {
         if (report.hasOwnMajority()) {
             lease.onOwnMajority(report.getOwnMajority());
+        } else if (report.hasFullDisks()) {
+            excuses.onFullDisks(report.getFullDisks());
         } else {
             beats.onReport(report);
         }

@@ -225,7 +225,7 @@ final class Routes {
             case "/v1/drain" -> new Route(POST, Role.OPERATOR, operator::drain, UrlParameters.SEEN);
             case METRICS -> new Route(GET, Role.READ, probes::metrics);
             case "/readyz" -> new Route(GET, null, probes::ready);
-            case "/settledz" -> new Route(GET, null, settling::answer);
+            case "/settledz" -> new Route(GET, null, settling::answer, Settling.ONCE);
             default -> {
                 Exchange.Use<Exchange> file = StaticFiles.find(path);
                 if (file == null) {

@@ -1,22 +1,33 @@
 package io.starling.server.api.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.standby.Standby;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Answers {@code /settledz}, by which a rolling restart learns that it may go on to the next node. Once this process has
- * caught up it stays so, since taking over a lost node's copy is no reason to keep callers away.
+ * Answers {@code /settledz}, by which a rolling restart learns that it may go on to the next node.
+ *
+ * <p>A readiness probe asks something else, since a neighbour's fault is no reason to keep callers away from this node. For
+ * that, a process needs to pass only {@linkplain #ONCE once}.
  */
 final class Settling {
+    /** It is Kubernetes' default, so that no manifest has all pods turn unready when one dies. */
+    static final String ONCE = "once";
+
+    private static final String KUBERNETES_AGENT = "kube-probe/";
+
     private final Ports ports;
+
+    /** Once it has, taking over other nodes' work no longer counts as being behind. */
     private volatile boolean caughtUp;
 
     /** They need no token, so they share one request to the leader. Its lock guards it. */
@@ -27,13 +38,18 @@ final class Settling {
     }
 
     void answer(Exchange exchange) {
-        if (caughtUp) {
+        String agent = exchange.request.headers().get(HttpHeaderNames.USER_AGENT, "");
+        boolean once = UrlParameters.flag(exchange.request, ONCE, agent.startsWith(KUBERNETES_AGENT));
+        if (once && caughtUp) {
             answerCaughtUp(exchange);
             return;
         }
         askStatus(exchange.reply(status -> {
             check(status);
             caughtUp = true;
+            if (!once && !status.getStopObstacle().isEmpty()) {
+                throw Refusal.unavailable(status.getStopObstacle());
+            }
             answerCaughtUp(exchange);
         }));
     }
@@ -68,9 +84,10 @@ final class Settling {
 
     private void check(ClusterStatus status) {
         int process = ports.admin().process();
-        if (status.getNodesList().stream().noneMatch(node -> node.getProcess() == process && node.getCaughtUp())) {
+        if (!caughtUp
+                && status.getNodesList().stream()
+                        .noneMatch(node -> node.getProcess() == process && node.getCaughtUp())) {
             throw Refusal.unavailable("this node's copies, vote or regions have not caught up yet");
-
         } else if (!status.getUnsettled().isEmpty()) {
             throw Refusal.unavailable(status.getUnsettled());
         }
