@@ -857,6 +857,8 @@ components:
             For a conflict, the object is absent, the filter did not match, or the mark is not this holder's. An invalid
             report gets forgotten if its fixTime is from before its id was forgotten.
         retryAfterMs: {type: integer}
+        laterMayFit: {const: true, description: "Memory has refused a write to a present object, whose plain reports would apply."}
+        olderThanSpace: {const: true, description: "The request may have been sent before its space was made."}
         error: {type: string}
     Query:
       type: object

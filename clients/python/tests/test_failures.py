@@ -13,6 +13,7 @@ PLAIN = {"op": "update", "id": "car", "seq": 2, "lon": 0, "lat": 0}
 TAGGED = {**PLAIN, "seq": 1, "tags": []}
 TURNS = [{**(TAGGED if seq % 2 else PLAIN), "seq": seq} for seq in range(1, 1001)]
 REMOVAL = {"op": "remove", "id": "car", "seq": 1}
+NO_ROOM = {"outcome": "refused", "retryAfterMs": 1000, "laterMayFit": True}
 FLAPS = [{**(REMOVAL, TAGGED, PLAIN)[seq % 3], "seq": seq} for seq in range(3, 999)]
 
 
@@ -94,13 +95,69 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(stamps, [[70_000, 71_000], [70_250, 72_250], [70_500, 74_500]])
         self.assertEqual(dialed, {f"127.0.0.1:{server.port}"})
 
-    async def test_no_mark_or_removal_leaves_until_the_unknown_mark_before_it_has_an_outcome(self):
-        for write in ({"op": "mark", "id": "car", "drop": ["a"], "key": "2"}, REMOVAL):
-            self.replies, self.sent = [None, ["applied"], None, ["conflict"], ["applied"], ["applied"]], []
+    async def test_no_write_leaves_until_the_unknown_mark_before_it_has_an_outcome(self):
+        for write in ({"op": "mark", "id": "car", "drop": ["a"], "key": "2"}, REMOVAL, PLAIN):
+            self.replies, self.sent = [None, None, ["conflict"], ["applied"], ["applied"]], []
             self.starling._nodes.retry_for = 0
-            outcomes = [await self.outcomes([each]) for each in (MARK, PLAIN, write, write, write)]
-            self.assertEqual(outcomes, [["unknown"], ["applied"], ["refused"], ["applied"], ["applied"]])
-            self.assertEqual(self.sent, [[MARK], [PLAIN], [MARK], [MARK], [write], [write]])
+            outcomes = [await self.outcomes([each]) for each in (MARK, write, write, write)]
+            self.assertEqual(outcomes, [["unknown"], ["refused"], ["applied"], ["applied"]])
+            self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [write], [write]])
+
+    async def test_if_it_then_finds_no_room_the_next_waits_until_no_copy_is_valid(self):
+        async def serve(request):
+            headers = {"Starling-Cluster": "c1", "Starling-Time": str(int(1000 * self.now))}
+            if request.path != "/v1/write":
+                return web.Response(headers=headers)
+            stamps.append({name: int(request.headers[f"Starling-{name}"]) for name in ("Sent", "Deadline")})
+            if len(stamps) == 1:
+                return web.Response(status=502)
+            line = {"outcome": "applied"} if await request.json() == REMOVAL else {**NO_ROOM, "outcome": without_room}
+            return web.Response(text=json.dumps({"id": "car", **line}) + "\n", headers=headers)
+
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        self.skip_waits()
+        for without_room, last_doubted in (("refused", 0), ("unknown", -2)):  # It reads unknown behind a proxy.
+            stamps = []
+            async with Starling(str(server.make_url(""))) as starling:
+                results = await starling.write([MARK, REMOVAL])
+            self.assertEqual([result["outcome"] for result in results], ["unknown", "applied"])
+            self.assertAlmostEqual(stamps[-1]["Sent"] - stamps[last_doubted]["Deadline"], 6000, delta=500)
+
+    async def test_a_write_without_room_gives_way_to_the_next_after_two_attempts(self):
+        self.skip_waits()
+        self.starling._nodes.retry_for = 10
+        for large, together in ((TAGGED, 2), (MARK, 1)):
+            self.replies, self.sent = [[NO_ROOM] * together] * 2 + [["applied"]], []
+            self.assertEqual(await self.outcomes([large, PLAIN]), ["refused", "applied"])
+            self.assertEqual(self.sent, [[large, PLAIN][:together]] * 2 + [[PLAIN]])
+
+    async def test_or_later_once_the_next_is_made(self):
+        self.replies = [[NO_ROOM], [NO_ROOM], ["applied"]]
+        self.starling._nodes.retry_for = 60
+        self.skip_waits()
+        skip, resting = asyncio.sleep, asyncio.Event()
+
+        async def rest(seconds):
+            if len(self.sent) == 2 and seconds == 1:
+                resting.set()
+                await asyncio.Event().wait()
+            await skip(seconds)
+
+        with mock.patch("asyncio.sleep", rest):
+            large = asyncio.ensure_future(self.outcomes([TAGGED]))
+            await resting.wait()
+            plain = self.starling.write([PLAIN])
+            for _ in range(100):
+                await skip(0)
+            self.assertTrue(large.done())
+            self.assertEqual((await large, (await plain)[0]["outcome"]), (["refused"], "applied"))
+
+    async def test_but_not_in_a_load(self):
+        self.skip_waits()
+        self.starling._nodes.retry_for = 10
+        self.replies = [[NO_ROOM] * 2] * 4 + [["applied"] * 2]
+        results = await self.starling.write([TAGGED, PLAIN], live=False)
+        self.assertEqual([result["outcome"] for result in results], ["applied"] * 2)
 
     async def test_a_mark_in_doubt_stays_out_of_a_space_that_was_made_again(self):
         async def serve(request):
@@ -109,21 +166,20 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
                 return web.Response(headers=headers)
             if made is None:
                 return web.Response(status=502)
-            line = {"id": "car", "outcome": "refused", "error": f"The writes {reason}."}
+            line = {"id": "car", "outcome": "refused", "olderThanSpace": True}
             if int(request.headers["Starling-Sent"]) >= made:
                 applied.append(await request.json())
                 line = {"id": "car", "outcome": "applied"}
             return web.Response(text=json.dumps(line) + "\n", headers=headers)
 
         server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
-        for reason in ("may be meant for a former space of this name", "may be older than their space"):
-            made, applied, real = None, [], time.monotonic
-            async with Starling(str(server.make_url("")), patience=600, retry_for=0) as starling:
-                self.assertEqual((await starling.write([MARK]))[0]["outcome"], "unknown")
-                made = 1000 * (real() + 20)
-                with mock.patch("time.monotonic", lambda: real() + 40):
-                    self.assertEqual((await starling.write([REMOVAL]))[0]["outcome"], "applied")
-            self.assertEqual(applied, [REMOVAL])
+        made, applied, real = None, [], time.monotonic
+        async with Starling(str(server.make_url("")), patience=600, retry_for=0) as starling:
+            self.assertEqual((await starling.write([MARK]))[0]["outcome"], "unknown")
+            made = 1000 * (real() + 20)
+            with mock.patch("time.monotonic", lambda: real() + 40):
+                self.assertEqual((await starling.write([REMOVAL]))[0]["outcome"], "applied")
+        self.assertEqual(applied, [REMOVAL])
 
     async def test_a_withdrawn_mark_that_shared_a_request_is_waited_out_until_its_deadline(self):
         async def serve(request):
@@ -248,6 +304,16 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.now = time.monotonic()
         self.enterContext(mock.patch("time.monotonic", lambda: self.now))
         self.enterContext(mock.patch("random.uniform", lambda *_: 0))
+
+    def skip_waits(self):
+        """As `stop_clock`, and the time of a write's waits passes at once."""
+        async def sleep(seconds):
+            await (real(0) if seconds >= 1 else real(seconds))
+            self.now += seconds if seconds >= 1 else 0
+
+        real = asyncio.sleep
+        self.stop_clock()
+        self.enterContext(mock.patch("asyncio.sleep", sleep))
 
     async def test_a_request_that_is_too_large_for_the_link_goes_in_pieces(self):
         async def narrow_write(request):

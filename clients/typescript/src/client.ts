@@ -1,21 +1,18 @@
 // The client's calls.
 import { randomUUID } from 'node:crypto';
-import { setTimeout as sleep } from 'node:timers/promises';
 import { Backlog } from './backlog.js';
 import { Events, change, parseLines, type Fence, type FenceOp, type FenceResult } from './fences.js';
-import { parse, parseBytes, type Encoded } from './json.js';
+import { parseBytes } from './json.js';
 import type { WatchList } from './listing.js';
-import { StarlingError, Unanswered, Unsent, isUnsettled, toMember } from './messages.js';
+import { StarlingError, Unanswered, Unsent, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
-import { Nodes, hasLasted, type Attempt } from './nodes.js';
+import { Nodes } from './nodes.js';
 import { withReleaseKey } from './order.js';
 import { Route } from './route.js';
 import { pathOf, type Space, type SpaceLimits, type SpaceList } from './spaces.js';
 import { Stream } from './stream.js';
-import { Turns, type BeforeRetry } from './turns.js';
+import { Turns } from './turns.js';
 import type { Watch } from './watch.js';
-
-const FEWEST_IN_A_REQUEST = 50;
 
 export interface Options {
   /** The only cluster that it may use. Default: the one that it finds at its start. */
@@ -44,7 +41,7 @@ export class Starling {
     this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs, space, name), patienceMs, retryForMs);
     this.#backlog = new Backlog(this.#nodes.route);
     this.#stream = new Stream(this.#nodes, this.#backlog.own);
-    this.#turns = new Turns(this.#settle.bind(this), this.#backlog);
+    this.#turns = new Turns(this.#nodes, this.#backlog);
   }
 
   /** Ends the standing queries. */
@@ -214,69 +211,4 @@ export class Starling {
     };
     return stale ? { ...result, staleBecause: this.#backlog.own.cause(snapshot, staleBecause, askedAt) } : result;
   }
-
-  /** With `meantAt`, the writes are only for the space of that time, and invalid in one that was made since. */
-  async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry, meantAt?: number): Promise<WriteResult[]> {
-    const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
-    let places = [...writes.keys()];
-    let most = places.length;
-    pieces: while (places.length > 0) {
-      for await (const attempt of this.#nodes.attempts()) {
-        const [sent, start] = [places.slice(0, most), performance.now()];
-        attempt.meantAt = meantAt;
-        const piece = sent.map((place) => writes[place]!);
-        try {
-          const replies = await this.#attempt(path, piece, attempt);
-          for (const [index, place] of sent.entries()) results[place] = after(results[place]!, replies[index]!);
-        } catch (failure) {
-          if (!(failure instanceof Unsent)) throw failure;
-          for (const place of places) results[place]!.error ??= failure.message;
-        }
-        const unsettled = sent.filter((place) => isUnsettled(results[place]!));
-        places = [...unsettled, ...places.slice(most)];
-        if (unsettled.length === 0) continue pieces;
-        beforeRetry(results);
-        // A node says nothing until it has the whole request, which may be too large for the link.
-        if (hasLasted(start, attempt.silenceMs)) most = Math.max(Math.floor(sent.length / 4), FEWEST_IN_A_REQUEST);
-        this.#nodes.tryAnother(attempt);
-        await sleep(Math.max(...unsettled.map((place) => results[place]!.retryAfterMs ?? 0)));
-      }
-      break;
-    }
-    return results;
-  }
-
-  async #attempt(path: string, writes: Encoded[], attempt: Attempt): Promise<WriteResult[]> {
-    let lines: string[] = [];
-    let error = 'the reply was cut short';
-    try {
-      const body = writes.map(({ line }) => line).join('\n');
-      lines = (await this.#nodes.request(path, body, attempt, 'POST', writes.length))!
-        .toString()
-        .split('\n')
-        .slice(0, -1);
-    } catch (failure) {
-      if (!(failure instanceof Unanswered) || failure instanceof Unsent) throw failure;
-      error = failure.message;
-    }
-    const results = lines.map((line) => parse<WriteResult>(line)).filter((line) => 'outcome' in line);
-    if (attempt.meantAt !== undefined)
-      for (const result of results.filter(isOlderThanSpace)) result.outcome = 'invalid';
-    return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
-  }
-}
-
-/** That refusal, in the words of each release. */
-function isOlderThanSpace(result: WriteResult): boolean {
-  return isUnsettled(result) && /former space of this name|older than their space/.test(result.error ?? '');
-}
-
-/** A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one. */
-function after(earlier: WriteResult, later: WriteResult): WriteResult {
-  if (earlier.outcome !== 'unknown' || !isUnsettled(later)) return later;
-  const limits = [earlier, later].filter(({ outcome }) => outcome === 'unknown').map(({ until = 0 }) => until);
-  later.outcome = 'unknown';
-  if (limits.every(Boolean)) later.until = Math.max(...limits);
-  else delete later.until;
-  return later;
 }

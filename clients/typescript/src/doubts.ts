@@ -1,21 +1,21 @@
-// The marks that have ended as unknown and may still apply. An object's next mark or removal must not overtake one.
+// The marks that have ended as unknown and may still apply. An object's next write must not overtake one.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { COPY_MS, Delivery, findsNoRoom } from './delivery.js';
 import type { Encoded } from './json.js';
 import { isUnsettled, type WriteResult } from './messages.js';
+import type { Nodes } from './nodes.js';
 
-/** A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale. */
-export const NO_ROOM_MS = 1000;
 /** A mark's `until` is about two seconds away at most. */
 const UNTIL_MS = 3000;
-/** Longer than any attempt is valid, and may then wait in a node. */
-const COPY_MS = 90_000;
+/** A node gives up a write three seconds after it has taken it, and names such an `until`. */
+const TAKEN_MS = 3000 + UNTIL_MS;
 
 interface Doubt {
   readonly mark: Encoded;
   /** When its last call ended, in whole milliseconds. A repeat is stamped so, and a space that was made since refuses it. */
   readonly endedAt: number;
   readonly overAt: number;
-  /** False if its caller was given an `until`, after which it must not apply. Then the next write waits. */
+  /** False if it finds no room, or its caller was given an `until`, after which it must not apply. Then the next write waits. */
   readonly mayRepeat: boolean;
 }
 
@@ -23,37 +23,65 @@ interface Doubt {
 export class Doubts {
   readonly #byObject = new Map<string, Doubt>();
 
-  stops({ op, id, line }: Encoded): boolean {
-    const doubt = op === 'update' ? undefined : this.#byObject.get(id);
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly onSettled: (mark: Encoded, snapshot: number) => void,
+  ) {}
+
+  stops({ id, line }: Encoded): boolean {
+    const doubt = this.#byObject.get(id);
     return doubt !== undefined && doubt.mark.line !== line;
   }
 
-  /** Only a renewal lacks a key, and a late copy of that revives nothing. */
-  onEnded(mark: Encoded, result: WriteResult, endedAt = Math.floor(performance.now())): void {
+  mayRepeat(id: string): boolean {
+    return this.#byObject.get(id)?.mayRepeat ?? false;
+  }
+
+  /** Takes the deadline of its unknown attempts. Only a renewal lacks a key, and a late copy of that revives nothing. */
+  onEnded(mark: Encoded, result: WriteResult, deadline: number, endedAt = Math.floor(performance.now())): void {
     if (mark.op !== 'mark') return;
-    if (!isUnsettled(result) || (result.retryAfterMs ?? 0) >= NO_ROOM_MS) {
+    const [earlier, now] = [this.#byObject.get(mark.id), performance.now()];
+    if (!isUnsettled(result)) {
       this.#byObject.delete(mark.id);
     } else if (result.outcome === 'unknown' && JSON.parse(mark.line).key) {
-      const [earlier, now] = [this.#byObject.get(mark.id), performance.now()];
-      const overAt = Math.max(earlier?.overAt ?? now, now + (result.until ? UNTIL_MS : COPY_MS));
-      const doubt = { mark, endedAt, overAt, mayRepeat: earlier?.mayRepeat || !result.until };
-      this.#byObject.set(mark.id, doubt);
-      setTimeout(() => this.#forget(doubt), overAt - now).unref();
+      const overAt = Math.max(earlier?.overAt ?? now, result.until ? now + UNTIL_MS : deadline + TAKEN_MS);
+      this.#keep({ mark, endedAt, overAt, mayRepeat: (earlier?.mayRepeat || !result.until) && !findsNoRoom(result) });
+    } else if (earlier && findsNoRoom(result)) {
+      this.#keep({ ...earlier, mayRepeat: false });
     }
   }
 
-  /** Those that stay in doubt have been tried for the usual time. */
-  async resolve(ids: ReadonlySet<string>, send: (marks: Encoded[], endedAt: number) => Promise<void>): Promise<void> {
-    const doubts = [...ids].flatMap((id) => this.#byObject.get(id) ?? []);
+  /** Those that may still be repeated afterwards have been tried for the usual time. */
+  async repeat(ids: ReadonlySet<string>, path: string): Promise<void> {
     const byTime = new Map<number, Encoded[]>();
-    for (const { mark, endedAt } of doubts.filter(({ mayRepeat }) => mayRepeat)) {
+    for (const { mark, endedAt } of [...ids].flatMap((id) => this.#byObject.get(id) ?? [])) {
       if (!byTime.get(endedAt)?.push(mark)) byTime.set(endedAt, [mark]);
     }
-    await Promise.all([...byTime].map(([endedAt, marks]) => send(marks, endedAt)));
-    for (const doubt of doubts.filter(({ mayRepeat }) => !mayRepeat)) {
+    await Promise.all([...byTime].map(([endedAt, marks]) => this.#repeat(marks, path, endedAt)));
+  }
+
+  async waitOut(ids: ReadonlySet<string>): Promise<void> {
+    for (const doubt of [...ids].flatMap((id) => this.#byObject.get(id) ?? [])) {
       if (doubt.overAt > performance.now()) await sleep(doubt.overAt - performance.now());
       this.#forget(doubt);
     }
+  }
+
+  async #repeat(marks: Encoded[], path: string, endedAt: number): Promise<void> {
+    const delivery = new Delivery(this.nodes, path, marks, endedAt);
+    const spareThoseWithoutRoom = (): void =>
+      delivery.results.forEach((result, place) => findsNoRoom(result) && delivery.leaveOut(place));
+    await delivery.settle(spareThoseWithoutRoom).catch(() => {}); // They stay in doubt.
+    for (const [index, result] of delivery.results.entries()) {
+      this.onEnded(marks[index]!, result, delivery.doubtedDeadline, endedAt);
+      if (result.snapshot && !isUnsettled(result)) this.onSettled(marks[index]!, result.snapshot);
+    }
+  }
+
+  #keep(doubt: Doubt): void {
+    this.#byObject.set(doubt.mark.id, doubt);
+    const forgetAt = doubt.mayRepeat ? Math.max(doubt.overAt, doubt.endedAt + COPY_MS) : doubt.overAt;
+    setTimeout(() => this.#forget(doubt), Math.max(0, forgetAt - performance.now())).unref();
   }
 
   #forget(doubt: Doubt): void {

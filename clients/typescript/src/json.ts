@@ -36,10 +36,13 @@ export function parseBytes<Value>(bytes: Buffer): Value {
 /** A write as it was at its call, whatever the caller does with its own object afterwards. */
 export interface Encoded extends Pick<Write, 'op' | 'id'> {
   readonly line: string;
+  /** False for a plain report or a removal, which a present object takes while memory is full. */
+  readonly needsRoom: boolean;
 }
 
 export function encode(write: Write): Encoded {
-  return { op: write.op, id: write.id, line: stringify(write) };
+  const needsRoom = write.op === 'mark' || (write.op === 'update' && Boolean(write.tags ?? write.fields));
+  return { op: write.op, id: write.id, line: stringify(write), needsRoom };
 }
 
 function stringify(write: Write): string {

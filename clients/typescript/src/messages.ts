@@ -77,6 +77,7 @@ export interface WriteResult {
   error?: string;
   retryAfterMs?: number;
   laterMayFit?: true;
+  olderThanSpace?: true;
 }
 
 /** Ranks a one-shot query by the cheapest way to its place on this map, up to `max` seconds or metres. */

@@ -10,7 +10,10 @@ import type { Reply, Visit } from './visit.js';
 
 export const PAUSE_MS = 50;
 export const LONGEST_PAUSE_MS = 1000;
-/** A node refuses a write that took longer to reach it. That doubles with each attempt, so a slow way locks nobody out. */
+/**
+ * A node refuses a write that took longer to reach it. That doubles with each attempt, so a slow way locks nobody out.
+ * One that has found no room was in time.
+ */
 const FIRST_VALID_MS = 1000;
 const LONGEST_VALID_MS = 64_000;
 const MOST_OPEN_REQUESTS = 100;
@@ -30,6 +33,9 @@ export interface Attempt {
   askedAt?: number;
   /** It is stamped with no later time. */
   meantAt?: number | undefined;
+  /** After this, no node takes its writes. It has none if it left before the cluster's time was known. */
+  deadline?: number;
+  foundNoRoom?: boolean;
 }
 
 /** A balancer counts as a node. */
@@ -91,12 +97,13 @@ export class Nodes {
     let [silenceMs, validMs] = [this.patienceMs, FIRST_VALID_MS];
     for (let pauseMs = PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const start = performance.now();
-      yield { silenceMs, validMs: Math.max(silenceMs, validMs) };
+      const attempt: Attempt = { silenceMs, validMs: Math.max(silenceMs, validMs) };
+      yield attempt;
       if (hasLasted(start, silenceMs)) silenceMs *= 2; // The request may just be a large one.
       deadline ??= performance.now() + this.retryForMs; // The first may have waited long for its turn.
       if (performance.now() >= deadline) return;
       await sleep(Math.random() * pauseMs);
-      validMs = Math.min(2 * validMs, LONGEST_VALID_MS);
+      if (!attempt.foundNoRoom) validMs = Math.min(2 * validMs, LONGEST_VALID_MS);
     }
   }
 
@@ -192,6 +199,7 @@ export class Nodes {
   ): Promise<Reply> {
     const changesData = body !== undefined && /^\/v1\/(write|fences)/.test(path);
     const stamp = changesData ? this.route.clock.stamp(attempt.validMs, attempt.meantAt) : {};
+    if ('starling-deadline' in stamp) attempt.deadline = performance.now() + attempt.validMs;
     const headers = {
       ...this.route.headers,
       'starling-dialed': visit.address.dialed,

@@ -1,13 +1,17 @@
 // Keeps each object's writes in the order of the calls, also of calls that overlap.
 import type { Backlog } from './backlog.js';
-import { Doubts, NO_ROOM_MS } from './doubts.js';
+import { Delivery, findsNoRoom } from './delivery.js';
+import { Doubts } from './doubts.js';
 import { encode, faultOf, type Encoded } from './json.js';
 import { Losses } from './losses.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
+import type { Nodes } from './nodes.js';
 import { requests } from './order.js';
 import type { Wait } from './ownWrites.js';
 
 const LIVE_PATH = '/v1/write';
+/** The limit of memory rises in steps, so one refusal may be only for fast growth. */
+const ATTEMPTS_BEFORE_GIVING_WAY = 2;
 
 interface Call {
   readonly path: string;
@@ -24,6 +28,11 @@ interface Entry {
   isTaken: boolean;
   isSkippedForRoom?: true;
   result?: WriteResult;
+  /** After this, no node takes an attempt of it whose outcome is unknown. */
+  deadline?: number;
+  /** While it is being delivered: ends it, and those that share its request, if they are in the way. */
+  giveWay?: (() => boolean) | undefined;
+  hasGivenWay?: true;
   /** As it counts in the backlog, if it does. */
   wait?: Wait | undefined;
   /** The next write to its object. */
@@ -31,25 +40,22 @@ interface Entry {
   settle(result: WriteResult): void;
 }
 
-/** Gets the results so far, whenever an attempt has left some unsettled. */
-export type BeforeRetry = (results: WriteResult[]) => void;
-type Settle = (path: string, writes: Encoded[], beforeRetry: BeforeRetry, meantAt?: number) => Promise<WriteResult[]>;
-
 /** A write waits only for those to its own object. What has waited goes together, so a backlog does not grow. */
 export class Turns {
-  readonly #settle: Settle;
+  readonly #nodes: Nodes;
   /** By object, the last write without an outcome. */
   readonly #last = new Map<string, Entry>();
   /** The objects whose reports find no room. The writes behind those would find none either. */
   readonly #withoutRoom = new Set<string>();
   readonly #backlog: Backlog;
   readonly #losses: Losses;
-  readonly #doubts = new Doubts();
+  readonly #doubts: Doubts;
 
-  constructor(settle: Settle, backlog: Backlog) {
+  constructor(nodes: Nodes, backlog: Backlog) {
     this.#backlog = backlog;
     this.#losses = new Losses(backlog);
-    this.#settle = settle;
+    this.#nodes = nodes;
+    this.#doubts = new Doubts(nodes, (mark, snapshot) => this.#losses.onSettled(mark, snapshot));
   }
 
   async write(writes: readonly Write[], live: boolean): Promise<WriteResult[]> {
@@ -68,6 +74,7 @@ export class Turns {
         return { call, write, id: write.id, isTaken: false, settle: (result) => (results[place] = result) };
       });
       const free = entries.filter(({ id }) => !this.#last.has(id));
+      const heldBy = entries.flatMap(({ id }) => this.#last.get(id) ?? []);
       for (const entry of entries) {
         const before = this.#last.get(entry.id);
         if (before) before.next = entry;
@@ -75,6 +82,7 @@ export class Turns {
         this.#count(entry, now);
       }
       this.#start(free);
+      for (const entry of heldBy) if (isInTheWay(entry)) entry.giveWay?.();
     });
     return results;
   }
@@ -86,17 +94,9 @@ export class Turns {
     }
   }
 
-  async #sendAfterDoubts(entries: Entry[], ids: ReadonlySet<string>): Promise<void> {
-    await this.#doubts.resolve(ids, async (marks, endedAt) => {
-      let soFar: WriteResult[] = [];
-      const settling = this.#settle(entries[0]!.call.path, marks, (each) => (soFar = each), endedAt);
-      const results = await settling.catch(() => soFar);
-      for (const [index, result] of results.entries()) {
-        this.#doubts.onEnded(marks[index]!, result, endedAt);
-        if (result.snapshot && !isUnsettled(result)) this.#losses.onSettled(marks[index]!, result.snapshot);
-      }
-    });
-    const stopped = entries.filter(({ write }) => this.#doubts.stops(write));
+  async #sendAfterDoubts(entries: Entry[], ids: ReadonlySet<string>, mayRepeat: boolean): Promise<void> {
+    await (mayRepeat ? this.#doubts.repeat(ids, entries[0]!.call.path) : this.#doubts.waitOut(ids));
+    const stopped = entries.filter(({ id }) => this.#doubts.mayRepeat(id));
     await this.#sendAll(entries, new Map(stopped.map((entry) => [entry.id, entry])));
   }
 
@@ -105,43 +105,64 @@ export class Turns {
     while (later.length > 0) {
       const request = later.shift()!;
       const stopped = request.filter(({ id, write }) => this.#doubts.stops(write) && !failed.has(id));
-      if (stopped.length > 0) {
-        const ids = new Set(stopped.map(({ id }) => id));
+      for (const mayRepeat of [true, false]) {
+        const ids = new Set(stopped.map(({ id }) => id).filter((id) => this.#doubts.mayRepeat(id) === mayRepeat));
+        if (ids.size === 0) continue;
         const waiting = [request, ...later].flatMap((each) => takeOut(each, ids));
-        void this.#sendAfterDoubts(waiting, ids);
+        void this.#sendAfterDoubts(waiting, ids, mayRepeat);
       }
       for (const entry of request.filter(({ id }) => failed.has(id) && !laterMayFit(failed.get(id)!))) {
         entry.isSkippedForRoom = true;
         this.#count(entry, performance.now());
       }
       const due = request.filter(({ id, call }) => !failed.has(id) && !call.hasThrown);
-      const writes = due.map(({ write }) => write);
-      const take = (results: WriteResult[]): void =>
-        due.forEach((entry, index) => entry.settle((entry.result = results[index]!)));
-      const beforeRetry = (results: WriteResult[]): void => {
-        take(results);
-        this.#freeOthers(request, later, failed);
-      };
-      try {
-        take(await this.#settle(entries[0]!.call.path, writes, beforeRetry));
-        for (const entry of due.filter(hasFailed)) failed.set(entry.id, entry);
-      } catch (failure) {
-        for (const { call } of due) {
-          call.hasThrown = true;
-          call.reject(failure);
-        }
-      }
+      await this.#send(due, entries[0]!.call.path, () => this.#freeOthers(request, later, failed));
+      for (const entry of due.filter(holdsUp)) if (!entry.call.hasThrown) failed.set(entry.id, entry);
       this.#start(request.flatMap((entry) => this.#finish(entry)));
     }
   }
 
+  async #send(due: Entry[], path: string, freeOthers: () => void): Promise<void> {
+    const writes = due.map(({ write }) => write);
+    const delivery = new Delivery(this.#nodes, path, writes);
+    const takeResults = (): void =>
+      due.forEach((entry, place) => {
+        entry.deadline = delivery.doubtedDeadline;
+        entry.settle((entry.result = delivery.results[place]!));
+      });
+    const giveWay = (): boolean => {
+      if (!delivery.isResting || delivery.withoutRoom < ATTEMPTS_BEFORE_GIVING_WAY) return false;
+      for (const [place, entry] of due.entries()) {
+        if (!isInTheWay(entry)) continue;
+        entry.hasGivenWay = true;
+        delivery.leaveOut(place);
+      }
+      freeOthers();
+      return true;
+    };
+    for (const entry of due) entry.giveWay = giveWay;
+    try {
+      await delivery.settle(() => {
+        takeResults();
+        if (!giveWay()) freeOthers();
+      });
+      takeResults();
+    } catch (failure) {
+      for (const { call } of due) {
+        call.hasThrown = true;
+        call.reject(failure);
+      }
+    }
+    for (const entry of due) entry.giveWay = undefined;
+  }
+
   /** Takes the objects that need not wait for a retry out of these requests, and lets them go on. */
   #freeOthers(request: Entry[], later: Entry[][], failed: ReadonlyMap<string, Entry>): void {
-    const unsettled = request.filter(hasFailed);
+    const unsettled = request.filter(holdsUp);
     const first = new Map(unsettled.reverse().map((entry) => [entry.id, entry]));
     for (const entry of first.values()) this.#setRoom(entry, laterMayFit(entry));
     // Other failures would befall the rest of a large call too, so that keeps its pace.
-    const others = unsettled.every(findsNoRoom) ? request.concat(later.flat()) : request;
+    const others = unsettled.every(lacksRoom) ? request.concat(later.flat()) : request;
     const free = new Set(others.map(({ id }) => id).filter((id) => !first.has(id) && !failed.has(id)));
     const followers = takeOut(request, free).flatMap((entry) => this.#finish(entry));
     this.#start(later.flatMap((entries) => takeOut(entries, free)).concat(followers));
@@ -156,7 +177,7 @@ export class Turns {
   }
 
   #count(entry: Entry, now: number): void {
-    const counts = entry.call.path === LIVE_PATH && !this.#withoutRoom.has(entry.id) && !findsNoRoom(entry);
+    const counts = entry.call.path === LIVE_PATH && !this.#withoutRoom.has(entry.id) && !lacksRoom(entry);
     if (counts && entry.wait === undefined) {
       entry.wait = this.#backlog.add(entry.write, now);
     } else if (!counts && entry.wait !== undefined) {
@@ -170,7 +191,7 @@ export class Turns {
     if (this.#withoutRoom.has(entry.id)) this.#setRoom(entry, true);
     const { call, id, next, wait, result } = entry;
     const isGivenUp = result ? hasFailed(entry) : !call.hasThrown;
-    if (result) this.#doubts.onEnded(entry.write, result);
+    if (result) this.#doubts.onEnded(entry.write, result, entry.deadline!);
     if (result?.snapshot && !isGivenUp) this.#losses.onSettled(entry.write, result.snapshot);
     if (wait !== undefined) {
       if (isGivenUp) this.#losses.add(wait);
@@ -188,12 +209,22 @@ function hasFailed({ result }: Entry): boolean {
   return result !== undefined && isUnsettled(result);
 }
 
-function findsNoRoom({ result, isSkippedForRoom }: Entry): boolean {
-  return isSkippedForRoom ?? (result?.retryAfterMs ?? 0) >= NO_ROOM_MS;
+function holdsUp(entry: Entry): boolean {
+  return hasFailed(entry) && !entry.hasGivenWay;
+}
+
+function lacksRoom({ result, isSkippedForRoom }: Entry): boolean {
+  return isSkippedForRoom ?? (result !== undefined && findsNoRoom(result));
+}
+
+/** Whether it needs room that it does not find, while later writes to its object wait that may need none. */
+function isInTheWay(entry: Entry): boolean {
+  const { next, write, call } = entry;
+  return !!next && write.needsRoom && call.path === LIVE_PATH && holdsUp(entry) && lacksRoom(entry) && laterMayFit(entry);
 }
 
 function laterMayFit(entry: Entry): boolean {
-  return !findsNoRoom(entry) || entry.write.op === 'mark' || entry.result?.laterMayFit === true;
+  return !lacksRoom(entry) || entry.write.op === 'mark' || entry.result?.laterMayFit === true;
 }
 
 function takeOut(entries: Entry[], ids: Set<string>): Entry[] {

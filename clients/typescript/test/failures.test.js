@@ -14,6 +14,7 @@ const TAGGED = { ...PLAIN, seq: 1, tags: [] };
 const TURNS = Array.from({ length: 1000 }, (_, n) => ({ ...(n % 2 ? PLAIN : TAGGED), seq: n + 1 }));
 const REMOVAL = { op: 'remove', id: 'car', seq: 1 };
 const FLAPS = Array.from({ length: 996 }, (_, n) => ({ ...[REMOVAL, TAGGED, PLAIN][n % 3], seq: n + 3 }));
+const NO_ROOM = { outcome: 'refused', retryAfterMs: 1000, laterMayFit: true };
 let replies = [];
 let requests = [];
 
@@ -102,35 +103,66 @@ test("each attempt has the cluster's time, and longer to arrive", async () => {
   );
 });
 
-test('no mark or removal leaves until the unknown mark before it has an outcome', async (context) => {
+test('no write leaves until the unknown mark before it has an outcome', async (context) => {
   const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
   context.after(() => client.close());
-  for (const write of [{ op: 'mark', id: 'car', drop: ['a'], key: '2' }, REMOVAL]) {
-    [replies, requests] = [[null, ['applied'], null, ['conflict'], ['applied'], ['applied']], []];
+  for (const write of [{ op: 'mark', id: 'car', drop: ['a'], key: '2' }, REMOVAL, PLAIN]) {
+    [replies, requests] = [[null, null, ['conflict'], ['applied'], ['applied']], []];
     const seen = [];
-    for (const each of [MARK, PLAIN, write, write, write]) seen.push(...(await outcomesAt(client, [each])));
-    assert.deepEqual(seen, ['unknown', 'applied', 'refused', 'applied', 'applied']);
+    for (const each of [MARK, write, write, write]) seen.push(...(await outcomesAt(client, [each])));
+    assert.deepEqual(seen, ['unknown', 'refused', 'applied', 'applied']);
     assert.deepEqual(
       requests.flatMap(({ writes }) => writes),
-      [MARK, PLAIN, MARK, MARK, write, write],
+      [MARK, MARK, MARK, write, write],
     );
   }
+});
+
+test('if it then finds no room, the next waits until no copy is valid', async (context) => {
+  [replies, requests] = [[null, [NO_ROOM], [NO_ROOM], ['applied']], []];
+  const real = performance.now.bind(performance);
+  context.mock.method(performance, 'now', () => real() + (requests.length > 1 ? 33_000 : 0));
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 60_000 });
+  context.after(() => client.close());
+  assert.deepEqual(await outcomesAt(client, [MARK, REMOVAL]), ['unknown', 'applied']);
+  assert.ok(requests.at(-1).headers['starling-sent'] - requests[0].headers['starling-deadline'] > 5500);
+});
+
+test('a write without room gives way to the next after two attempts', async (context) => {
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 5000 });
+  context.after(() => client.close());
+  for (const together of [[TAGGED, PLAIN], [MARK]]) {
+    const refusal = together.map(() => NO_ROOM);
+    [replies, requests] = [[refusal, refusal, ['applied']], []];
+    assert.deepEqual(await outcomesAt(client, [together[0], PLAIN]), ['refused', 'applied']);
+    assert.deepEqual(
+      requests.map(({ writes }) => writes),
+      [together, together, [PLAIN]],
+    );
+  }
+});
+
+test('or later, once the next is made', async (context) => {
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 60_000 });
+  context.after(() => client.close());
+  [replies, requests] = [[[NO_ROOM], [{ ...NO_ROOM, retryAfterMs: 3000 }], ['applied'], ['applied']], []];
+  const large = outcomesAt(client, [TAGGED]);
+  while (requests.length < 2) await sleep(100);
+  assert.deepEqual([await outcomesAt(client, [PLAIN]), await large], [['applied'], ['refused']]);
 });
 
 test('a mark in doubt keeps its time, and so stays out of a space that was made again', async (context) => {
   let now = performance.now();
   context.mock.method(performance, 'now', () => now);
-  for (const reason of ['may be meant for a former space of this name', 'may be older than their space']) {
-    const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
-    context.after(() => client.close());
-    [replies, requests] = [[null, [{ outcome: 'refused', error: `The writes ${reason}.` }], ['applied']], []];
-    assert.deepEqual(await outcomesAt(client, [MARK]), ['unknown']);
-    now += 5000;
-    assert.deepEqual(await outcomesAt(client, [REMOVAL]), ['applied']);
-    const [first, repeat, removal] = requests.map(({ headers }) => headers);
-    assert.ok(Number(repeat['starling-sent']) <= Number(first['starling-sent']));
-    assert.equal(repeat['starling-deadline'], removal['starling-deadline']);
-  }
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 0 });
+  context.after(() => client.close());
+  [replies, requests] = [[null, [{ outcome: 'refused', olderThanSpace: true }], ['applied']], []];
+  assert.deepEqual(await outcomesAt(client, [MARK]), ['unknown']);
+  now += 5000;
+  assert.deepEqual(await outcomesAt(client, [REMOVAL]), ['applied']);
+  const [first, repeat, removal] = requests.map(({ headers }) => headers);
+  assert.ok(Number(repeat['starling-sent']) <= Number(first['starling-sent']));
+  assert.equal(repeat['starling-deadline'], removal['starling-deadline']);
 });
 
 test('a mark with an until is waited out, and not repeated', async (context) => {

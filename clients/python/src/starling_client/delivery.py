@@ -2,7 +2,6 @@
 import asyncio
 import json
 import math
-import re
 import time
 from typing import Callable
 
@@ -10,8 +9,10 @@ from .messages import UNSETTLED, Unanswered, Unsent, Write, WriteResult, to_line
 from .nodes import Attempt, Nodes
 
 FEWEST_IN_A_REQUEST = 50
-# In the words of each release.
-OLDER_THAN_SPACE = re.compile("former space of this name|older than their space")
+# A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.
+NO_ROOM_MS = 1000
+# No attempt is on its way for longer, even if it has no deadline or a node cannot read that.
+COPY_SECONDS = 90.0
 
 
 class Delivery:
@@ -30,6 +31,12 @@ class Delivery:
         self._meant_at = meant_at
         self._open: Attempt | None = None
         self.deadline = -math.inf
+        self.doubted_deadline = -math.inf
+        """After this, no node takes a copy of an attempt whose outcome is unknown."""
+        self.without_room = 0
+        """How many attempts have found no room."""
+        self.is_resting = False
+        self._left_out: set[int] = set()
         self._is_abandoned = False
         self._task = asyncio.create_task(self._settle())
 
@@ -38,6 +45,10 @@ class Delivery:
         self._is_abandoned = True
         if self._open is None or self._open.visit is None:
             self._task.cancel()
+
+    def leave_out(self, place: int) -> None:
+        """While it is resting: that write keeps the result that it has."""
+        self._left_out.add(place)
 
     async def end(self) -> BaseException | None:
         """Returns why all the writes have failed, if so. Abandoned ones end with their outcome or their deadline."""
@@ -50,7 +61,9 @@ class Delivery:
         results, places, most = self.results, list(range(len(self._writes))), len(self._writes)
         while places:
             async for attempt in self._nodes.attempts():
-                sent, start = places[:most], time.monotonic()
+                if not (places := [place for place in places if place not in self._left_out]):
+                    return
+                sent, start, self.is_resting = places[:most], time.monotonic(), False
                 try:
                     for place, result in zip(sent, await self._attempt([self._writes[at] for at in sent], attempt)):
                         results[place] = after(results[place], result)
@@ -63,12 +76,16 @@ class Delivery:
                 places = unsettled + places[most:]
                 if not unsettled:
                     break
+                attempt.found_no_room = all(finds_no_room(results[place]) for place in unsettled)
+                self.without_room += attempt.found_no_room
+                self.is_resting = True
                 self._before_retry()
                 if time.monotonic() - start >= attempt.silence:
                     # A node says nothing until it has the whole request, which may be too large for the link.
                     most = max(len(sent) // 4, FEWEST_IN_A_REQUEST)
                 self._nodes.try_another(attempt)
-                await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
+                if self._left_out.isdisjoint(unsettled):
+                    await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
             else:
                 break
 
@@ -86,11 +103,18 @@ class Delivery:
             self._open, self.deadline = None, max(self.deadline, attempt.deadline)
         results: list[WriteResult] = [line for line in map(json.loads, lines) if "outcome" in line]
         for result in results if self._meant_at < math.inf else ():
-            if result["outcome"] in UNSETTLED and OLDER_THAN_SPACE.search(result.get("error", "")):
+            if result.get("olderThanSpace"):
                 result["outcome"] = "invalid"
         for write in writes[len(results):]:
             results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
+        if any(result["outcome"] == "unknown" for result in results):
+            deadline = attempt.deadline if attempt.has_deadline else time.monotonic() + COPY_SECONDS
+            self.doubted_deadline = max(self.doubted_deadline, deadline)
         return results
+
+
+def finds_no_room(result: WriteResult) -> bool:
+    return result.get("retryAfterMs", 0) >= NO_ROOM_MS
 
 
 def after(earlier: WriteResult, later: WriteResult) -> WriteResult:

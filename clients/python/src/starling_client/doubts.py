@@ -1,23 +1,19 @@
-"""The marks that have ended as unknown and may still apply. An object's next mark or removal must not overtake one."""
+"""The marks that have ended as unknown and may still apply. An object's next write must not overtake one."""
 import asyncio
 import math
 import time
 from dataclasses import dataclass
 from typing import Callable, Collection
 
-from .delivery import Delivery
+from .delivery import COPY_SECONDS, Delivery, finds_no_room
 from .messages import UNSETTLED, Write, WriteResult
 from .nodes import Nodes
 from .order import object_of
 
-# A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.
-NO_ROOM_MS = 1000
 # A mark's `until` is about two seconds away at most.
 UNTIL_SECONDS = 3.0
 # A node gives up a write three seconds after it has taken it, and names such an `until`.
 TAKEN_SECONDS = 3.0 + UNTIL_SECONDS
-# Longer than any attempt is valid, and may then wait in a node.
-COPY_SECONDS = 90.0
 
 
 @dataclass(slots=True)
@@ -27,7 +23,11 @@ class Doubt:
     """When its last call ended. A repeat is stamped so, and a space that was made since refuses it."""
     over_at: float = -math.inf
     may_repeat: bool = False
-    """False if it was withdrawn, or its caller was given an `until`. Then the next write waits until it is over."""
+    """False if it was withdrawn, finds no room, or its caller got an `until`. The next write then waits it out."""
+
+    @property
+    def forget_at(self) -> float:
+        return max(self.over_at, self.ended_at + COPY_SECONDS) if self.may_repeat else self.over_at
 
 
 class Doubts:
@@ -40,45 +40,55 @@ class Doubts:
 
     def stops(self, write: Write) -> bool:
         doubt = self.by_object.get(object_of(write))
-        return doubt is not None and write.get("op") in ("mark", "remove") and write != doubt.mark
+        return doubt is not None and write != doubt.mark
 
-    def on_ended(self, write: Write, result: WriteResult, ended_at: float, deadline: float | None = None) -> None:
-        """Takes the deadline of a write that was withdrawn. Only a renewal lacks a key, and that revives nothing."""
+    def on_ended(self, write: Write, result: WriteResult, ended_at: float, deadline: float,
+                 is_withdrawn: bool = False) -> None:
+        """Takes the deadline of its unknown attempts. Only a renewal lacks a key, and that revives nothing."""
         if write.get("op") != "mark" or not write.get("key"):
             return
-        id = object_of(write)
-        if result["outcome"] not in UNSETTLED or result.get("retryAfterMs", 0) >= NO_ROOM_MS:
+        id, now = object_of(write), time.monotonic()
+        if result["outcome"] not in UNSETTLED:
             self.by_object.pop(id, None)
         elif result["outcome"] == "unknown":
-            doubt = self.by_object.setdefault(id, Doubt(write))
-            seconds = UNTIL_SECONDS if "until" in result else TAKEN_SECONDS if deadline is not None else COPY_SECONDS
-            doubt.may_repeat |= seconds == COPY_SECONDS
-            doubt.ended_at = ended_at
-            taken_at = time.monotonic() if deadline is None or "until" in result else max(time.monotonic(), deadline)
-            doubt.over_at = max(doubt.over_at, taken_at + seconds)
-            asyncio.get_running_loop().call_later(doubt.over_at - time.monotonic(), self._forget, id, doubt.over_at)
+            unknown = self.by_object.setdefault(id, Doubt(write))
+            unknown.may_repeat |= not (is_withdrawn or "until" in result)
+            unknown.ended_at = ended_at
+            over_at = now + UNTIL_SECONDS if "until" in result else deadline + TAKEN_SECONDS
+            unknown.over_at = max(unknown.over_at, over_at)
+        if doubt := self.by_object.get(id):
+            doubt.may_repeat &= not finds_no_room(result)
+            asyncio.get_running_loop().call_later(doubt.forget_at - now, self._forget, id, doubt.forget_at)
 
-    async def resolve(self, ids: Collection[str], path: str) -> None:
-        """Those that stay in doubt have been tried for the usual time."""
-        doubts = [self.by_object[id] for id in ids if id in self.by_object]
+    def may_repeat(self, id: str) -> bool:
+        return id in self.by_object and self.by_object[id].may_repeat
+
+    async def repeat(self, ids: Collection[str], path: str) -> None:
+        """Those that may still be repeated afterwards have been tried for the usual time."""
         by_millisecond: dict[int, list[Write]] = {}
-        for doubt in doubts:
-            if doubt.may_repeat:
-                by_millisecond.setdefault(round(1000 * doubt.ended_at), []).append(doubt.mark)
+        for doubt in (self.by_object[id] for id in ids if self.may_repeat(id)):
+            by_millisecond.setdefault(round(1000 * doubt.ended_at), []).append(doubt.mark)
         await asyncio.gather(*(self._repeat(marks, path, ms / 1000) for ms, marks in by_millisecond.items()))
-        for doubt in doubts:
-            if not doubt.may_repeat:
+
+    async def wait_out(self, ids: Collection[str]) -> None:
+        for id in ids:
+            if doubt := self.by_object.get(id):
                 await asyncio.sleep(doubt.over_at - time.monotonic())
-                self.by_object.pop(object_of(doubt.mark), None)
+                self.by_object.pop(id, None)
 
     async def _repeat(self, marks: list[Write], path: str, ended_at: float) -> None:
-        delivery = Delivery(self._nodes, path, marks, lambda: None, ended_at)
+        def spare_those_without_room() -> None:
+            for place, result in enumerate(delivery.results):
+                if finds_no_room(result):
+                    delivery.leave_out(place)
+
+        delivery = Delivery(self._nodes, path, marks, spare_those_without_room, ended_at)
         await delivery.end()
         for mark, result in zip(marks, delivery.results):
-            self.on_ended(mark, result, ended_at)
+            self.on_ended(mark, result, ended_at, delivery.doubted_deadline)
             if result["outcome"] not in UNSETTLED and "snapshot" in result:
                 self._on_settled(mark, result["snapshot"])
 
-    def _forget(self, id: str, over_at: float) -> None:
-        if id in self.by_object and self.by_object[id].over_at <= over_at:
+    def _forget(self, id: str, due_at: float) -> None:
+        if id in self.by_object and self.by_object[id].forget_at <= due_at:
             del self.by_object[id]

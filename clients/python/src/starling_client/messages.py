@@ -76,6 +76,7 @@ class WriteResult(TypedDict, total=False):
     error: str
     retryAfterMs: int
     laterMayFit: bool
+    olderThanSpace: bool
 
 
 class Road(TypedDict):

@@ -21,6 +21,7 @@ from .visit import Visit
 PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 # A node refuses a write that took longer to reach it. That doubles with each attempt, so a slow way locks nobody out.
+# One that has found no room was in time.
 FIRST_VALID_SECONDS = 1.0
 LONGEST_VALID_SECONDS = 64.0
 MOST_OPEN_REQUESTS = 100
@@ -40,6 +41,9 @@ class Attempt:
     """Where it was sent."""
     deadline: float = -math.inf
     """After this, on the monotonic clock, no node takes its writes."""
+    has_deadline: bool = True
+    """False if it left before the cluster's time was known, so that nothing holds a node to `deadline`."""
+    found_no_room: bool = False
     left_at: float = -math.inf
     """It left no earlier. The time to connect does not make its answer any older."""
     meant_at: float = math.inf
@@ -103,14 +107,15 @@ class Nodes:
         silence, pause, valid = self.patience, PAUSE_SECONDS, FIRST_VALID_SECONDS
         while True:
             start = time.monotonic()
-            yield Attempt(silence, max(silence, valid))
+            yield (attempt := Attempt(silence, max(silence, valid)))
             if time.monotonic() - start >= silence:
                 silence *= 2  # The request may just be a large one.
             deadline = min(deadline, time.monotonic() + self.retry_for)  # The first may have waited long for its turn.
             if time.monotonic() >= deadline:
                 return
             await asyncio.sleep(random.uniform(0, pause))
-            pause, valid = min(2 * pause, LONGEST_PAUSE_SECONDS), min(2 * valid, LONGEST_VALID_SECONDS)
+            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+            valid = valid if attempt.found_no_room else min(2 * valid, LONGEST_VALID_SECONDS)
 
     async def request(self, path: str, body: bytes | None, attempt: Attempt, method: str = "",
                       writes: int = 0) -> bytes | None:
@@ -144,6 +149,7 @@ class Nodes:
         if method == "POST" and path.startswith(("/v1/write", "/v1/fences")):
             attempt.deadline = asked_at + attempt.valid_seconds
             headers |= self.route.clock.stamp(attempt.valid_seconds, attempt.meant_at) | ticket.headers
+            attempt.has_deadline = "Starling-Deadline" in headers
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(

@@ -4,12 +4,12 @@ import collections
 import math
 import time
 from dataclasses import dataclass, field
-from typing import Any, Container, Coroutine, Iterable
+from typing import Any, Callable, Container, Coroutine, Iterable
 
 from .backlog import Backlog
 from .calls import Call
-from .delivery import Delivery
-from .doubts import NO_ROOM_MS, Doubts
+from .delivery import Delivery, finds_no_room
+from .doubts import Doubts
 from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
 from .nodes import Nodes
@@ -17,6 +17,8 @@ from .order import object_of, requests, with_release_key
 from .own_writes import Wait
 
 LIVE_PATH = "/v1/write"
+# The limit of memory rises in steps, so one refusal may be only for fast growth.
+ATTEMPTS_BEFORE_GIVING_WAY = 2
 
 
 @dataclass(slots=True)
@@ -41,7 +43,10 @@ class Entry:
     is_skipped_for_room: bool = False
     result: WriteResult | None = None
     deadline: float = -math.inf
-    """After this, no node takes an attempt that has carried it."""
+    """After this, no node takes an attempt of it whose outcome is unknown."""
+    give_way: Callable[[], bool] | None = None
+    """While it is being delivered: ends it, and those that share its request, if they are in the way."""
+    has_given_way: bool = False
     wait: Wait | None = None
     """As it counts in the backlog, if it does."""
     next: "Entry | None" = None
@@ -53,11 +58,18 @@ class Entry:
 
     @property
     def finds_no_room(self) -> bool:
-        return self.result.get("retryAfterMs", 0) >= NO_ROOM_MS if self.result else self.is_skipped_for_room
+        return finds_no_room(self.result) if self.result else self.is_skipped_for_room
 
     @property
     def later_may_fit(self) -> bool:
         return not self.finds_no_room or self.write.get("op") == "mark" or "laterMayFit" in (self.result or {})
+
+    @property
+    def is_in_the_way(self) -> bool:
+        """Whether it needs room that it does not find, while later writes to its object wait that may need none."""
+        needs_room = self.write.get("op") == "mark" or "tags" in self.write or "fields" in self.write
+        return (self.next is not None and needs_room and self.finds_no_room and self.later_may_fit
+                and self.batch.path == LIVE_PATH and not self.has_given_way)
 
 
 class Turns:
@@ -77,9 +89,10 @@ class Turns:
     def queue(self, call: Call) -> None:
         batch = Batch(call, LIVE_PATH if call.live else f"{LIVE_PATH}?live=false", len(call.writes))
         entries = [Entry(batch, with_release_key(write), object_of(write)) for write in call.writes]
-        free = []
+        free, held_by = [], []
         for entry in entries:
             if entry.id in self._last:
+                held_by.append(self._last[entry.id])
                 to_line(entry.write)  # If it is no JSON, it must not fail the calls whose request it would share.
             else:
                 free.append(entry)
@@ -93,6 +106,9 @@ class Turns:
         if not entries:
             call.ended.set_result([])
         self._start(free)
+        for entry in held_by:
+            if entry.give_way and entry.is_in_the_way:
+                entry.give_way()
 
     def _on_ended(self, batch: Batch) -> None:
         """A write that its caller has withdrawn counts for nothing."""
@@ -112,9 +128,9 @@ class Turns:
         self._senders.add(sender)
         sender.add_done_callback(self._senders.discard)
 
-    async def _send_after_doubts(self, entries: list[Entry], ids: set[str]) -> None:
-        await self._doubts.resolve(ids, entries[0].batch.path)
-        await self._send_all(entries, {entry.id: entry for entry in entries if self._doubts.stops(entry.write)})
+    async def _send_after_doubts(self, entries: list[Entry], ids: set[str], may_repeat: bool) -> None:
+        await (self._doubts.repeat(ids, entries[0].batch.path) if may_repeat else self._doubts.wait_out(ids))
+        await self._send_all(entries, {entry.id: entry for entry in entries if self._doubts.may_repeat(entry.id)})
 
     async def _send_all(self, entries: list[Entry], failed: dict[str, Entry]) -> None:
         later = collections.deque(
@@ -124,15 +140,18 @@ class Turns:
             if self._doubts.by_object and (ids := {
                     entry.id for entry in request
                     if entry.id not in failed and self._doubts.stops(entry.write) and not entry.batch.call.is_over()}):
-                self._run(self._send_after_doubts(
-                    [entry for each in (request, *later) for entry in take_out(each, ids)], ids))
+                for may_repeat in (True, False):
+                    if some := {id for id in ids if self._doubts.may_repeat(id) == may_repeat}:
+                        waiting = [entry for each in (request, *later) for entry in take_out(each, some)]
+                        self._run(self._send_after_doubts(waiting, some, may_repeat))
             for entry in request:
                 if entry.id in failed and not failed[entry.id].later_may_fit:
                     entry.is_skipped_for_room = True
                     self._count(entry, time.monotonic())
             if due := [entry for entry in request if entry.id not in failed and not entry.batch.call.is_over()]:
                 await self._send(due, request, later, failed)
-                failed |= {entry.id: entry for entry in due if entry.is_unsettled and not entry.batch.call.is_over()}
+                failed |= {entry.id: entry for entry in due
+                           if entry.is_unsettled and not (entry.has_given_way or entry.batch.call.is_over())}
             self._start([follower for entry in request for follower in self._finish(entry)])
 
     async def _send(self, due: list[Entry], request: list[Entry], later: Iterable[list[Entry]],
@@ -140,11 +159,22 @@ class Turns:
         """Stops trying once all their calls have been cancelled."""
         def take_results() -> None:
             for entry, result in zip(due, delivery.results):
-                entry.result, entry.deadline = result, delivery.deadline
+                entry.result, entry.deadline = result, delivery.doubted_deadline
+
+        def give_way() -> bool:
+            if not delivery.is_resting or delivery.without_room < ATTEMPTS_BEFORE_GIVING_WAY:
+                return False
+            for place, entry in enumerate(due):
+                if entry.is_in_the_way:
+                    entry.has_given_way = True
+                    delivery.leave_out(place)
+            self._free_others(request, later, failed)
+            return True
 
         def before_retry() -> None:
             take_results()
-            self._free_others(request, later, failed)
+            if not give_way():
+                self._free_others(request, later, failed)
             if all(call.is_over() for call in calls):
                 delivery.abandon()
 
@@ -152,7 +182,11 @@ class Turns:
         delivery = Delivery(self._nodes, due[0].batch.path, [entry.write for entry in due], before_retry)
         ends = asyncio.gather(*(call.ended for call in calls), return_exceptions=True)
         ends.add_done_callback(lambda _: delivery.abandon())
+        for entry in due:
+            entry.give_way = give_way
         failure = await delivery.end()
+        for entry in due:
+            entry.give_way = None
         if failure is None:
             take_results()
         for call in calls:
@@ -161,7 +195,7 @@ class Turns:
 
     def _free_others(self, request: list[Entry], later: Iterable[list[Entry]], failed: Container[str]) -> None:
         """Takes the objects that need not wait for a retry out of these requests, and lets them go on."""
-        unsettled = [entry for entry in request if entry.is_unsettled]
+        unsettled = [entry for entry in request if entry.is_unsettled and not entry.has_given_way]
         first = {entry.id: entry for entry in reversed(unsettled)}
         for entry in first.values():
             self._set_room(entry, entry.later_may_fit)
@@ -202,8 +236,7 @@ class Turns:
         is_over = call.is_over()
         is_given_up = entry.is_unsettled if entry.result else not is_over
         if entry.result:
-            self._doubts.on_ended(entry.write, entry.result, time.monotonic(),
-                                  entry.deadline if call.ended.cancelled() else None)
+            self._doubts.on_ended(entry.write, entry.result, time.monotonic(), entry.deadline, call.ended.cancelled())
         if snapshot and not is_given_up:
             self._losses.on_settled(entry.write, snapshot)
         if entry.wait is not None and is_given_up and not call.ended.cancelled():

@@ -7,8 +7,10 @@ import io.grpc.Status;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
@@ -175,23 +178,52 @@ class OrderTest extends TwoGateways {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void noMarkOrRemovalLeavesUntilTheUnknownMarkBeforeItHasAnOutcome(boolean removes) {
-        answer(Outcome.UNKNOWN, Outcome.APPLIED, Outcome.UNKNOWN, Outcome.APPLIED);
+    @MethodSource("laterWrites")
+    void noWriteLeavesUntilTheUnknownMarkBeforeItHasAnOutcome(Write next) {
+        answer(Outcome.UNKNOWN, Outcome.UNKNOWN, Outcome.APPLIED);
         StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
-        Write report = plain("van", 1);
-        Write next = removes ? removal(2) : Writes.release("van", "claimed", "release");
 
-        assertThat(Stream.of(CLAIM, report, next, next, next)
+        assertThat(Stream.of(CLAIM, next, next, next)
                         .map(write -> time.await(client.write(write)).outcome())
                         .toList())
-                .containsExactly(Outcome.UNKNOWN, Outcome.APPLIED, Outcome.REFUSED, Outcome.APPLIED, Outcome.APPLIED);
-        assertThat(requests.stream().flatMap(List::stream)).containsExactly(CLAIM, report, CLAIM, CLAIM, next, next);
+                .containsExactly(Outcome.UNKNOWN, Outcome.REFUSED, Outcome.APPLIED, Outcome.APPLIED);
+        assertThat(requests.stream().flatMap(List::stream)).containsExactly(CLAIM, CLAIM, CLAIM, next, next);
     }
 
+    static Stream<Write> laterWrites() {
+        return Stream.of(Writes.release("van", "claimed", "release"), removal(2), plain("van", 2));
+    }
+
+    /** Behind a proxy, that refusal reads unknown. */
     @ParameterizedTest
-    @ValueSource(strings = {"may be meant for a former space of this name", "may be older than their space"})
-    void aMarkInDoubtStaysOutOfASpaceThatWasMadeAgain(String reason) {
+    @EnumSource(names = {"REFUSED", "UNKNOWN"})
+    void ifItThenFindsNoRoomTheNextWaitsUntilNoCopyIsValid(Outcome withoutRoom) {
+        long startNanos = time.nanos();
+        first.clockMillis = () -> 70_000 + (time.nanos() - startNanos) / 1_000_000;
+        List<WriteRequest> sent = new ArrayList<>();
+        List<Long> doubted = new ArrayList<>();
+        first.onWrite = (request, replies) -> {
+            sent.add(request);
+            Outcome outcome =
+                    !request.getWrites(0).hasMark() ? Outcome.APPLIED : sent.size() == 1 ? Outcome.UNKNOWN : withoutRoom;
+            doubted.add(outcome == Outcome.UNKNOWN ? request.getDeadline() : 0);
+            replies.onNext(reply(request, outcome).toBuilder()
+                    .setRetryAfterMs(sent.size() == 1 ? 0 : 1000)
+                    .build());
+        };
+        StarlingClient client = connect(options(first).pinned(true));
+
+        CompletableFuture<WriteResult> claim = client.write(CLAIM);
+        CompletableFuture<WriteResult> removed = client.write(removal(2));
+
+        assertThat(time.await(claim).outcome()).isEqualTo(Outcome.UNKNOWN);
+        assertThat(time.await(removed).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(sent.get(sent.size() - 1).getSent() - Collections.max(doubted))
+                .isBetween(5_500L, 6_500L);
+    }
+
+    @Test
+    void aMarkInDoubtStaysOutOfASpaceThatWasMadeAgain() {
         var now = new AtomicLong(70_000);
         first.clockMillis = now::get;
         answer(Outcome.UNKNOWN);
@@ -204,7 +236,7 @@ class OrderTest extends TwoGateways {
             boolean isOlder = request.getSent() < 72_500;
             applied.addAll(isOlder ? List.of() : request.getWritesList());
             replies.onNext(reply(request, isOlder ? Outcome.REFUSED : Outcome.APPLIED).toBuilder()
-                    .setReason(isOlder ? "The writes " + reason + "." : "")
+                    .setOlderThanSpace(isOlder)
                     .build());
         };
 

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client says and does about live writes that have no outcome yet. */
 class WaitingWritesTest extends TwoGateways {
@@ -87,9 +86,6 @@ class WaitingWritesTest extends TwoGateways {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K52: an object's reports keep their order, so they wait behind one without room",
-            withExceptions = AssertionError.class)
     void andIsSentMeanwhile() {
         first.onWrite = (request, replies) -> replies.onNext(
                 request.getWrites(0).hasTags()

@@ -9,9 +9,23 @@ final class Attempts {
 
     private final List<Attempt> sent = new ArrayList<>(1);
     private boolean lostWrites;
+    private long lastDeadlineNanos;
 
-    void onSent(String gateway, long number) {
+    /** From then on no node takes a copy of those whose outcome is unknown. */
+    long doubtedDeadlineNanos = Long.MIN_VALUE;
+
+    /** How many have found no room. */
+    int withoutRoom;
+
+    /** The deadline is {@link Batch#NEVER} if it has none. */
+    void onSent(String gateway, long number, long deadlineNanos) {
         sent.add(new Attempt(gateway, number));
+        lastDeadlineNanos = deadlineNanos;
+    }
+
+    /** The last one has left some write's outcome unknown. */
+    void onUnknown() {
+        doubtedDeadlineNanos = Math.max(doubtedDeadlineNanos, lastDeadlineNanos);
     }
 
     /** Some write has ended without an outcome, so the gateways must go on counting it. */

@@ -46,6 +46,9 @@ public final class Batch {
     /** Whether the writes that wait for it might find room even so. */
     boolean laterMayFit;
 
+    /** How many writes waited for it when {@link GivingWay} last looked, or -1. */
+    int waitingAtLastLook = -1;
+
     /** Whether an overload would have given its writes up, but for what they carry. */
     boolean spared;
 
@@ -110,6 +113,10 @@ public final class Batch {
         return size;
     }
 
+    int waitingWrites() {
+        return waiting == null ? 0 : waiting.size;
+    }
+
     int bytes() {
         return bytes;
     }
@@ -156,6 +163,14 @@ public final class Batch {
         next.reason = reason;
         next.startNanos = startNanos;
         return next;
+    }
+
+    /** An empty batch for those of its writes that go on waiting, and may be sent at once. */
+    Batch rest() {
+        Batch rest = successor(failures, reason);
+        rest.findsNoRoom = findsNoRoom;
+        rest.laterMayFit = laterMayFit;
+        return rest;
     }
 
     /** Gives each write's submission, and its index there. */

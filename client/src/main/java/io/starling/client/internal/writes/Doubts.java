@@ -5,28 +5,27 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Write;
-import io.starling.client.WriteResult;
 import io.starling.client.internal.transport.Loop;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The marks that have ended as unknown and may still apply, by the hash of their object's id. Its next mark or removal must not
- * overtake one. So that first sends it again until it has an outcome, after which its key stops every late copy.
+ * The marks that have ended as unknown and may still apply, by the hash of their object's id. Its next write must not
+ * overtake one. So that first sends it again until it has an outcome, after which its key stops every late copy. If memory has no room
+ * for that key, it waits until no copy is valid.
  * The repeat is stamped with the time at which the mark's call ended, so a space that was made since refuses it.
  */
 final class Doubts {
     /** A mark's {@code until} is about two seconds away at most. */
     private static final long UNTIL_NANOS = 3_000 * Loop.MILLI;
 
-    /** Longer than any attempt is valid, and may then wait in a node. */
-    private static final long COPY_NANOS = 90_000 * Loop.MILLI;
+    /** A node gives up a write three seconds after it has taken it, and names such an {@code until}. */
+    private static final long TAKEN_NANOS = 3_000 * Loop.MILLI + UNTIL_NANOS;
 
-    /** That refusal, in the words of each release. */
-    private static final Pattern OLDER_THAN_SPACE = Pattern.compile("former space of this name|older than their space");
+    /** No attempt is on its way for longer, even if it has no deadline or a node cannot read that. */
+    private static final long COPY_NANOS = 90_000 * Loop.MILLI;
 
     private final Map<Long, Doubt> byObject = new HashMap<>();
 
@@ -39,7 +38,7 @@ final class Doubts {
         /** It cannot apply from then on. */
         long overNanos = Long.MIN_VALUE;
 
-        /** False if its caller was given an {@code until}, after which it must not apply. Then the next write waits. */
+        /** False if it finds no room, or its caller was given an {@code until}, after which it must not apply. Then the next write waits. */
         boolean mayRepeat;
 
         /** It has been repeated in vain for the calls up to this time. */
@@ -64,17 +63,10 @@ final class Doubts {
         }
     }
 
-    /** Whether it is a repeat whose space is gone, so that no copy can apply. */
-    static boolean hasLostItsSpace(Submission submission, String reason) {
-        return submission.isRepeat && OLDER_THAN_SPACE.matcher(reason).find();
-    }
-
     /** The mark that this write must not overtake, if any. */
     @Nullable
     Doubt before(Submission submission, int index) {
-        boolean isOrdered = submission.goesAlone(index)
-                || submission.sheet().get(Columns.KIND, index, Write.Op.UPDATE_VALUE) == Write.Op.REMOVE_VALUE;
-        Doubt doubt = isOrdered ? byObject.get(submission.idHash(index)) : null;
+        Doubt doubt = byObject.get(submission.idHash(index));
         return doubt == null || doubt.mark.equals(WriteRows.spell(submission.sheet(), index)) ? null : doubt;
     }
 
@@ -87,30 +79,33 @@ final class Doubts {
         return true;
     }
 
-    /** These writes have their results, and are tried no more. */
-    void onGivenUp(Submission submission, int from, int to, long now) {
+    /** These writes of the batch have their results, and are tried no more. */
+    void onGivenUp(Batch batch, Submission submission, int from, int to, long now) {
         for (int index = from; index < to; index++) {
             if (submission.goesAlone(index) && submission.results.wasUnknown(index)) {
-                add(
-                        submission.idHash(index),
-                        WriteRows.spell(submission.sheet(), index),
-                        submission.results.get(index),
-                        Math.min(now, submission.stampNanos),
-                        now);
+                add(submission, index, batch.attempts.doubtedDeadlineNanos, now);
+            }
+            Doubt doubt = batch.findsNoRoom && submission.goesAlone(index) ? byObject.get(submission.idHash(index)) : null;
+            if (doubt != null) {
+                doubt.mayRepeat = false;
             }
         }
     }
 
-    private void add(long idHash, ByteString write, WriteResult result, long endedNanos, long now) {
+    private void add(Submission submission, int index, long deadlineNanos, long now) {
+        ByteString write = WriteRows.spell(submission.sheet(), index);
         if (hasKey(write)) {
-            Doubt doubt = byObject.computeIfAbsent(idHash, absent -> new Doubt(write));
-            doubt.endedNanos = endedNanos;
-            doubt.mayRepeat |= result.until() == 0;
-            doubt.overNanos = Math.max(doubt.overNanos, now + (result.until() == 0 ? COPY_NANOS : UNTIL_NANOS));
+            boolean hasUntil = submission.results.get(index).until() != 0;
+            long leftNanos =
+                    hasUntil ? UNTIL_NANOS : deadlineNanos == Batch.NEVER ? COPY_NANOS : deadlineNanos + TAKEN_NANOS - now;
+            Doubt doubt = byObject.computeIfAbsent(submission.idHash(index), absent -> new Doubt(write));
+            doubt.endedNanos = Math.min(now, submission.stampNanos);
+            doubt.mayRepeat |= !hasUntil;
+            doubt.overNanos = Math.max(doubt.overNanos, now + leftNanos);
         }
     }
 
-    /** The cluster has given these writes an outcome, or has no room for them. No other mark has left beside one in doubt. */
+    /** The cluster has given these writes an outcome. No other mark has left beside one in doubt. */
     void onAnswered(Submission submission, int from, int to) {
         for (int index = from; index < to && !byObject.isEmpty(); index++) {
             if (submission.goesAlone(index)) {
@@ -120,7 +115,7 @@ final class Doubts {
     }
 
     void forgetOver(long now) {
-        byObject.values().removeIf(doubt -> doubt.overNanos <= now);
+        byObject.values().removeIf(doubt -> doubt.overNanos <= now && (!doubt.mayRepeat || doubt.endedNanos + COPY_NANOS <= now));
     }
 
     /** Only a renewal lacks one, and a late copy of that revives nothing. */

@@ -61,7 +61,7 @@ final class WriteLinks {
     /** A gateway answers every request well within this, if only with "unknown". */
     private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
 
-    /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
+    /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt, but for one that found no room. */
     private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
 
     /** Further links to a balancer, which may lead them past a node that is silent or cut off. */
@@ -524,10 +524,10 @@ final class WriteLinks {
             unanswered.put(
                     newestNumber, new Request(newestNumber, window.take(batch.size(), now), batch, answeredBytes));
             unansweredBytes += batch.bytes();
-            batch.attempts.onSent(gateway, newestNumber);
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(batch.stampNanos(now));
             long deadline = sent == 0 ? 0 : clock.millisAt(now) + validNanos(batch) / Loop.MILLI;
+            batch.attempts.onSent(gateway, newestNumber, sent == 0 ? Batch.NEVER : now + validNanos(batch));
             var head = tellMissing(batch.head(newestNumber, sent, deadline), now);
             send(packing.encode(head, batch, packingRead));
         }
@@ -535,7 +535,7 @@ final class WriteLinks {
         /** A request may have to wait for the uplink, by its own size or behind a large one. */
         private long validNanos(Batch batch) {
             long first = !live ? REPLY_NANOS : unansweredBytes >= LARGE_BYTES ? PATIENCE_NANOS : FIRST_VALID_NANOS;
-            return Math.min(REPLY_NANOS, first << Math.min(batch.failures, 5));
+            return Math.min(REPLY_NANOS, first << Math.min(batch.failures - batch.attempts.withoutRoom, 5));
         }
 
         void beat(long heldNanos, long now) {

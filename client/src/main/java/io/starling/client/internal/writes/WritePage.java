@@ -29,6 +29,9 @@ public final class WritePage {
     /** Those of all its writes' fields. */
     private int values;
 
+    /** The bytes that {@link #starts} counts, and that its sheet lacks since it is a copy. */
+    private int uncopiedBytes;
+
     /** Its buffer, and the submissions that still read it. */
     private final AtomicInteger readers = new AtomicInteger(1);
 
@@ -72,7 +75,8 @@ public final class WritePage {
     public void complete() {
         int row = sheet.rows() - 1;
         values = (row == 0 ? 0 : values) + FieldSet.countValues(sheet, row);
-        starts[sheet.rows()] = sheet.textBytes() + ROW_BYTES * sheet.rows() + VALUE_BYTES * values;
+        uncopiedBytes = row == 0 ? 0 : uncopiedBytes;
+        starts[sheet.rows()] = uncopiedBytes + sheet.textBytes() + ROW_BYTES * sheet.rows() + VALUE_BYTES * values;
     }
 
     /** Whether a copy would take far less memory. */
@@ -84,6 +88,7 @@ public final class WritePage {
         var copy = new WritePage(sheet.rows(), page -> {});
         copy.sheet.addAll(sheet);
         copy.values = values;
+        copy.uncopiedBytes = uncopiedBytes + sheet.textBytes() - copy.sheet.textBytes();
         System.arraycopy(starts, 0, copy.starts, 0, sheet.rows() + 1);
         System.arraycopy(idHashes, 0, copy.idHashes, 0, sheet.rows());
         return copy;

@@ -427,6 +427,9 @@ public final class Writer implements WriteLinks.Listener {
         links.tick();
         long now = loop.now();
         sparing.onTick();
+        if (live && !stopsAtFailure && !resting.isEmpty()) {
+            resting.stream().filter(GivingWay::isDue).toList().forEach(batch -> giveWay(batch, now));
+        }
         if (leftInInbox && !behindInbox) {
             takeIn();
         }
@@ -563,6 +566,7 @@ public final class Writer implements WriteLinks.Listener {
         // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
         retry.laterMayFit = reply.getLaterMayFit();
+        batch.attempts.withoutRoom += retry.findsNoRoom ? 1 : 0;
         long triedNanos = batch.triedNanos(loop.now());
         onSettled(batch, Collections.max(reply.getSnapshotsList()), loop.now());
         if (retry.findsNoRoom && wouldCrowdOut()) {
@@ -579,8 +583,8 @@ public final class Writer implements WriteLinks.Listener {
                         && reply.getDetails(details).getIndex() == position) {
                     detail = reply.getDetails(details++);
                 }
-                if (Doubts.hasLostItsSpace(run.submission, reply.getReason())) {
-                    outcome = Outcome.INVALID;
+                if (run.submission.isRepeat && reply.getOlderThanSpace()) {
+                    outcome = Outcome.INVALID; // Its space is gone, so no copy can apply.
                     detail = failure;
                 }
                 if (retry.findsNoRoom && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
@@ -589,6 +593,7 @@ public final class Writer implements WriteLinks.Listener {
                 switch (outcome) {
                     case REFUSED -> fail(run.submission, index, triedNanos, retry, failure);
                     case UNKNOWN, UNRECOGNIZED -> {
+                        batch.attempts.onUnknown();
                         run.submission.results.markUnknown(index, reply.getUntil());
                         fail(run.submission, index, triedNanos, retry, failure);
                     }
@@ -623,6 +628,7 @@ public final class Writer implements WriteLinks.Listener {
     public void onLost(Batch batch, String reason) {
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         excuseWait(retry);
+        batch.attempts.onUnknown();
         long triedNanos = batch.triedNanos(loop.now());
         WriteDetail failure = error(reason);
         batch.forEach((submission, index) -> {
@@ -678,9 +684,7 @@ public final class Writer implements WriteLinks.Listener {
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
     private void giveUp(Batch batch, String reason, long now) {
-        Batch rest = batch.successor(batch.failures, batch.reason);
-        rest.findsNoRoom = batch.findsNoRoom;
-        rest.laterMayFit = batch.laterMayFit;
+        Batch rest = batch.rest();
         WriteDetail cause = error(reason);
         long triedNanos = batch.triedNanos(loop.now());
         boolean allOverdue = true;
@@ -696,6 +700,26 @@ public final class Writer implements WriteLinks.Listener {
         }
         rest.spared = allOverdue || batch.spared;
         conclude(batch, rest);
+    }
+
+    /** Ends those writes of a resting batch that {@link GivingWay} names. */
+    private void giveWay(Batch batch, long now) {
+        var way = new GivingWay(batch);
+        Batch rest = batch.rest();
+        WriteDetail cause = error(batch.reason);
+        batch.forEach((submission, index) -> {
+            if (way.ends(submission, index)) {
+                drop(batch, submission, index, index + 1, cause, now, now);
+            } else {
+                rest.takeOver(submission, index, now);
+            }
+        });
+        if (rest.size() < batch.size()) {
+            resting.remove(batch);
+            conclude(batch, rest);
+        } else {
+            batch.waitingAtLastLook = batch.waitingWrites();
+        }
     }
 
     /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
@@ -769,11 +793,7 @@ public final class Writer implements WriteLinks.Listener {
         batch.attempts.onDropped();
         stopFor(cause);
         submission.results.setRefused(from, to, cause);
-        if (batch.findsNoRoom) {
-            doubts.onAnswered(submission, from, to);
-        } else {
-            doubts.onGivenUp(submission, from, to, loop.now());
-        }
+        doubts.onGivenUp(batch, submission, from, to, loop.now());
         onSettled(submission, to - from);
     }
 

@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.rows.Columns;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WritePageTest {
     private static final byte[] ID = new byte[100];
 
     @Test
-    @ExpectedToFail(
-            value = "K155: a copy drops the texts of erased rows, and keeps the sizes that counted them",
-            withExceptions = AssertionError.class)
     void aWriteHasItsTrueSizeInTheCopyOfAPageWithAnErasedRow() {
         var page = new WritePage(2, unread -> {});
         page.sheet.setText(Columns.ID, page.add(0), ID, 0, ID.length);

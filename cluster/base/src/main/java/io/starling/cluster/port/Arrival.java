@@ -39,7 +39,6 @@ public record Arrival(long earliestNanos, Kind kind) {
             case LIVE, BULK -> Optional.empty();
             case OVERDUE -> Optional.of("The writes waited too long at this gateway. Send them again, or to another.");
             case DELAYED -> Optional.of("The writes waited too long at the node that passed them on. Send them again.");
-            // The clients know it by "former space of this name".
             case OLDER_THAN_SPACE ->
                 Optional.of("The writes may be meant for a former space of this name. Send them again with a new stamp,"
                         + " as the clients do, or without one once the space is a minute old.");

@@ -1,6 +1,7 @@
 package io.starling.cluster.scopes;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
@@ -25,6 +26,9 @@ final class SpaceWrites implements WritePort {
     /** Far longer than the recipes let a balancer hold a live write. */
     private static final long LONGEST_WAY_MS = 60_000;
 
+    private static final ByteString OLDER_THAN_SPACE =
+            WriteReply.newBuilder().setOlderThanSpace(true).build().toByteString();
+
     private final WriteRouter router;
     private final Account account;
     private final AdminPort node;
@@ -42,7 +46,7 @@ final class SpaceWrites implements WritePort {
         router.write(
                 writes.inSpace(account.number),
                 isOlder ? new Arrival(arrival.earliestNanos(), Arrival.Kind.OLDER_THAN_SPACE) : arrival,
-                reply);
+                isOlder ? refusal -> reply.accept(refusal.concat(OLDER_THAN_SPACE)) : reply);
     }
 
     @Override

@@ -205,6 +205,7 @@ class RemadeSpaceTest extends ThreeNodes {
         WriteReply late = attempt.get();
 
         assertThat(late.getOutcomes(0)).isEqualTo(Outcome.REFUSED);
+        assertThat(late.getOlderThanSpace()).isTrue();
         request.setSent(late.getTime());
         assertThat(attempt.get().getOutcomes(0)).isEqualTo(Outcome.APPLIED);
     }

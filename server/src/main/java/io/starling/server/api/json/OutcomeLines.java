@@ -19,6 +19,7 @@ public final class OutcomeLines {
     private static final byte[] EXPIRED = ascii(",\"expired\":true");
     private static final byte[] UNTIL = ascii(",\"until\":");
     private static final byte[] LATER_MAY_FIT = ascii(",\"laterMayFit\":true");
+    private static final byte[] OLDER_THAN_SPACE = ascii(",\"olderThanSpace\":true");
     private static final byte[] REASON = ascii(",\"reason\":");
     private static final byte[] RETRY = ascii(",\"retryAfterMs\":");
     private static final byte[] ERROR = ascii(",\"error\":");
@@ -104,6 +105,9 @@ public final class OutcomeLines {
             out.add(RETRY).whole(reply.getRetryAfterMs()).add(ERROR).quoted(reply.getReason());
             if (reply.getLaterMayFit()) {
                 out.add(LATER_MAY_FIT);
+            }
+            if (reply.getOlderThanSpace()) {
+                out.add(OLDER_THAN_SPACE);
             }
             if (outcome == Outcome.UNKNOWN_VALUE && reply.getUntil() != 0) {
                 out.add(UNTIL).whole(reply.getUntil());
