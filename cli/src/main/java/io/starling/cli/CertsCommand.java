@@ -54,9 +54,16 @@ final class CertsCommand implements Callable<Integer> {
         var asGranted = new StringBuilder();
         List<String> changed = new ArrayList<>();
         for (String role : ROLES) {
-            boolean isNew = earlier.isEmpty() || !Files.exists(folder.resolve(role + ".token"));
+            Path file = folder.resolve(role + ".token");
+            boolean isNew = !Files.exists(file);
+            String token = tokenOf(role);
+            var older = new OlderFiles(file, token);
+            if (isNew) {
+                older.note(earlier);
+            }
+            List<Path> witnesses = older.leaveOut(earlier);
             String made = firstLineOf(role);
-            String granted = isNew ? made : TokenLines.grantedByAll(tokenOf(role), earlier);
+            String granted = witnesses.isEmpty() ? made : TokenLines.grantedByAll(token, witnesses);
             asMade.append(made);
             asGranted.append(granted);
             if (!granted.equals(made)) {

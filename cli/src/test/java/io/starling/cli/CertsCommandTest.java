@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -13,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CertsCommandTest {
     @TempDir
@@ -137,9 +138,6 @@ class CertsCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hole-25: a token that is newer than the other files looks revoked",
-            withExceptions = AssertionError.class)
     void norIsItInALaterRun() throws Exception {
         certs("a", "b");
         Files.delete(folder.resolve("write.token"));
@@ -149,6 +147,22 @@ class CertsCommandTest {
         certs("a");
 
         assertThat(folder.resolve("a/tokens")).content().contains(Files.readString(folder.resolve("write.token")));
+    }
+
+    @Test
+    void butItIsOnceAnOlderFileHasHadItAndLostIt() throws Exception {
+        certs("a");
+        Files.delete(folder.resolve("write.token"));
+        certs("a");
+        String token = Files.readString(folder.resolve("write.token"));
+        Path tokens = folder.resolve("a/tokens");
+        Path before = Files.copy(tokens, folder.resolve("a/before"), StandardCopyOption.COPY_ATTRIBUTES);
+        Files.writeString(tokens, "write " + token, StandardOpenOption.APPEND);
+        Files.move(before, tokens, StandardCopyOption.REPLACE_EXISTING);
+
+        certs("b");
+
+        assertThat(folder.resolve("b/tokens")).content().doesNotContain(token);
     }
 
     private void certs(String... nodes) throws Exception {
