@@ -7,12 +7,14 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +69,9 @@ final class Handover {
                 LockSupport.parkNanos(6 * POLL_NANOS); // So that the others get this status too.
                 return "there is nobody to hand work to";
             }
+            if (isPair(status.get())) {
+                return "a cluster of two cannot serve without this node, however long it waits";
+            }
             if (obstacle.isEmpty() && !self.get().getDrainObstacle().isEmpty()) {
                 obstacle = self.get().getDrainObstacle();
                 LOG.warn("Waiting to stop, since {}.", obstacle);
@@ -89,6 +94,18 @@ final class Handover {
             status = keepAsking(admin::status, Math.min(silenceNanos, limitNanos - waitedNanos));
         }
         return "the cluster does not answer, so no more work can be handed over";
+    }
+
+    /** A third node that is down would still be named as a keeper, and is worth waiting for. */
+    private static boolean isPair(ClusterStatus status) {
+        Set<String> keepers = status.getShardsList().stream()
+                .flatMap(shard -> shard.getReplicasList().stream())
+                .collect(Collectors.toSet());
+        return status.getNodesCount() == 2
+                && status.getNodesList().stream()
+                        .map(NodeStatus::getName)
+                        .collect(Collectors.toSet())
+                        .equals(keepers);
     }
 
     private long workLeft(ClusterStatus status) {

@@ -6,9 +6,11 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
+import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +22,7 @@ class HandoverTest implements AdminPort {
     private int leavingPerSecond;
     private int neededUntil;
     private int silentUntil;
+    private List<String> keepers = List.of();
 
     @ParameterizedTest
     @CsvSource({"8, 1, 8, was handed over", "8, 0, 6, took too long", "50, 1, 12, took too long"})
@@ -50,6 +53,14 @@ class HandoverTest implements AdminPort {
         aNodeThatIsNeededStaysWhileItsTimeAllows(600, expectedSeconds, ending);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a b, 0, cluster of two", "a b c, 6, took too long"})
+    void oneOfTwoStopsAtOnceUnlessAThirdMayReturn(String names, int expectedSeconds, String ending) {
+        keepers = List.of(names.split(" "));
+
+        aNodeThatIsNeededStaysWhileItsTimeAllows(13, expectedSeconds, ending);
+    }
+
     @Override
     public void status(Reply<ClusterStatus> reply) {
         seconds++;
@@ -78,7 +89,8 @@ class HandoverTest implements AdminPort {
                         .setDraining(true)
                         .setDrained(regions == 0)
                         .setDrainObstacle(seconds < neededUntil ? "it is needed" : ""))
-                .addNodes(NodeStatus.newBuilder().setName("b"));
+                .addNodes(NodeStatus.newBuilder().setName("b"))
+                .addShards(ShardStatus.newBuilder().addAllReplicas(keepers));
         for (int i = 0; i < regions; i++) {
             status.addRegions(RegionStatus.newBuilder().setOwner("a"));
         }
