@@ -29,12 +29,16 @@ public final class Logs {
         Held.KAFKA.setLevel(debug ? Level.INFO : Level.WARNING);
     }
 
-    /** From now on no line blocks its thread. Call {@link NodeProcess#flushLog} before the process ends. */
+    /** From now on no line blocks its thread. Flush {@link System#err} or call {@link NodeProcess#flushLog} before the process ends. */
     static void neverBlock() {
         Logger root = Logger.getLogger("");
         for (Handler handler : root.getHandlers()) {
+            var queued = new QueuedLog(handler);
             root.removeHandler(handler);
-            root.addHandler(new QueuedLog(handler));
+            root.addHandler(queued);
+            if (handler instanceof ConsoleHandler) {
+                System.setErr(queued.before(System.err));
+            }
         }
     }
 

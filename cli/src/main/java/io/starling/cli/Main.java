@@ -63,6 +63,9 @@ public final class Main {
                 System.exit(CommandLine.ExitCode.USAGE);
             }
         }
+        if (args.length > 0 && List.of("ingest", "forward").contains(args[0])) {
+            Logs.neverBlock();
+        }
         // Reading every command's options would be a large part of a node's start.
         boolean node = args.length > 0 && args[0].equals("node");
         System.exit(parser(node ? List.of(NodeCommand.class) : commands()).execute(args));

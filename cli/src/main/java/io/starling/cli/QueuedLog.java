@@ -1,8 +1,13 @@
 package io.starling.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -40,11 +45,37 @@ final class QueuedLog extends Handler {
     @Override
     public void publish(LogRecord record) {
         if (isLoggable(record)) {
-            writer.execute(() -> {
-                target.publish(record);
-                tellOfDropped();
-            });
+            queue(() -> target.publish(record));
         }
+    }
+
+    /** A stream whose writes take their turns among the log's lines. */
+    PrintStream before(PrintStream stream) {
+        var queued = new OutputStream() {
+            @Override
+            public void write(int value) {
+                queue(() -> stream.write(value));
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+                queue(() -> stream.writeBytes(copy));
+            }
+
+            @Override
+            public void flush() {
+                QueuedLog.this.flush();
+            }
+        };
+        return new PrintStream(queued, false, UTF_8);
+    }
+
+    private void queue(Runnable line) {
+        writer.execute(() -> {
+            line.run();
+            tellOfDropped();
+        });
     }
 
     /** Waits for the lines so far, but only briefly, since a process that ends must not depend on its log. */

@@ -1,8 +1,11 @@
 package io.starling.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,6 +26,24 @@ class QueuedLogTest {
             Uninterruptibles.awaitUninterruptibly(reading);
         }
     });
+
+    @Test
+    void standardErrorWaitsInTheSameQueue() throws InterruptedException {
+        var err = log.before(new PrintStream(OutputStream.nullOutputStream()) {
+            @Override
+            public void writeBytes(byte[] bytes) {
+                written.add(new String(bytes, UTF_8).strip());
+            }
+        });
+        log.publish(new LogRecord(Level.INFO, "first"));
+        assertThat(written.take()).isEqualTo("first");
+
+        err.println("zwölf");
+        assertThat(written).isEmpty();
+        reading.countDown();
+
+        assertThat(written.take()).isEqualTo("zwölf");
+    }
 
     @Test
     void aStalledReaderHoldsUpNeitherALineNorTheEndAndLearnsWhatItMissed() throws InterruptedException {

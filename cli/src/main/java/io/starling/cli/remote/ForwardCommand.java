@@ -108,6 +108,7 @@ public final class ForwardCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stopped = true;
             var unused = Uninterruptibles.awaitUninterruptibly(ended, TIME_TO_STOP);
+            System.err.flush();
         }));
         try (Sink sink = sink();
                 var client = server.connect()) {

@@ -47,6 +47,7 @@ public final class IngestCommand implements Callable<Integer> {
             if (!Uninterruptibles.awaitUninterruptibly(ended, TIME_TO_STOP)) {
                 System.err.println("Stopped before the last commit. The next run will repeat some records.");
             }
+            System.err.flush();
         }));
         try {
             Destination destination;
