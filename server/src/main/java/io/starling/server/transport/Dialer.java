@@ -25,7 +25,7 @@ final class Dialer {
      * wait between tries up to two minutes, and sit out that wait after a partition has healed. Linux applies the
      * same limit to a peer that is alive but has let its socket fill, so that one loses its backlog too.
      */
-    private static final int UNACKNOWLEDGED_TIMEOUT_MS = 1500;
+    static final int UNACKNOWLEDGED_TIMEOUT_MS = 1500;
 
     private final String node;
     private final EventLoop loop;
@@ -36,6 +36,11 @@ final class Dialer {
         this.node = node;
         this.loop = loop;
         this.resolver = resolver;
+    }
+
+    /** Only the native library can set that limit. Without it, a {@link Link} keeps the time itself. */
+    static boolean kernelTimesOut() {
+        return Epoll.isAvailable();
     }
 
     /** Whether a look-up is still under way, so that another attempt would only wait with it. */
@@ -82,7 +87,7 @@ final class Dialer {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .handler(new ChannelInboundHandlerAdapter());
-        if (Epoll.isAvailable()) {
+        if (kernelTimesOut()) {
             bootstrap.option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MS);
         }
         ChannelFuture attempt = bootstrap.connect(address);

@@ -23,7 +23,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private final Endpoint endpoint;
     private final Channel channel;
     private final Lodger lodger;
-    private final boolean withChecks;
+    private final Preface preface;
 
     /** What the present read has brought, away from home. Only the channel's loop uses it. */
     private List<Runnable> read = new ArrayList<>();
@@ -33,8 +33,8 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private int unansweredAsks;
     private int toldSwamped;
 
-    private Inbound(Transport transport, Endpoint endpoint, Channel channel, boolean withChecks) {
-        this.withChecks = withChecks;
+    private Inbound(Transport transport, Endpoint endpoint, Channel channel, Preface preface) {
+        this.preface = preface;
         this.transport = transport;
         this.endpoint = endpoint;
         this.channel = channel;
@@ -46,7 +46,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         if (tls != null) {
             channel.pipeline().addLast(tls.fromNodes().newHandler(channel.alloc()));
         }
-        var inbound = new Inbound(transport, endpoint, channel, preface.hasChecksums());
+        var inbound = new Inbound(transport, endpoint, channel, preface);
         channel.pipeline().addLast(new FrameDecoder(transport.pool, preface.hasChecksums()), inbound);
         endpoint.loop.schedule(inbound::closeUnlessGreeted, Transport.HANDSHAKE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
@@ -64,7 +64,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private void onFrame(Frame frame, @Nullable Envelope parsed) {
         heardAtSweep = endpoint.sweeps();
         if (from == null) {
-            greet(Hello.parse(frame));
+            greet(Hello.parse(preface, frame));
         } else if (frame.toSlot() == Frames.OWN_SLOT) {
             unansweredAsks++;
             if (frame.fromSlot() != 0) {
@@ -118,7 +118,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         toldSwamped = endpoint.swampedSlots();
         var receipt = new Receipt(unansweredAsks, toldSwamped, transport.fullLinks.isPressed(System.nanoTime()));
         unansweredAsks = 0;
-        lodger.write(Frames.encode(receipt, withChecks));
+        lodger.write(Frames.encode(receipt, preface.hasChecksums()));
         lodger.flush();
     }
 
@@ -133,7 +133,7 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         } else {
             from = hello.from();
             endpoint.adopt(from, this);
-            channel.writeAndFlush(Frames.welcome(withChecks));
+            channel.writeAndFlush(Frames.welcome(preface.hasChecksums()));
         }
     }
 

@@ -49,6 +49,11 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     private int pauses;
     private boolean unflushed;
     private boolean probing;
+    /** Whether bytes have left since a receipt was last asked for. */
+    private boolean unasked;
+    /** They are counted and not timed, so that a pause of this process is not held against the peer. */
+    private int silentProbes;
+
     private int usedAtSweep;
 
     Link(Transport transport, Endpoint endpoint, Address to) {
@@ -80,15 +85,26 @@ final class Link implements SendQueue.Wire<ByteBuf> {
         }
         queue.pump(System.nanoTime());
         open.flush();
-        if (queue.heldBytes() > 0 && !probing) {
+        if (!probing && needsProbe()) {
             probing = true;
             endpoint.loop.schedule(this::probe, PROBE_MS, TimeUnit.MILLISECONDS);
         }
     }
 
+    private boolean needsProbe() {
+        return queue.heldBytes() > 0 || (!Dialer.kernelTimesOut() && (unasked || queue.awaitsReceipt()));
+    }
+
     private void probe() {
         probing = false;
-        if (welcomed && queue.heldBytes() > 0) {
+        if (!welcomed || !needsProbe()) {
+            return;
+        }
+        silentProbes = queue.awaitsReceipt() ? silentProbes + 1 : 0;
+        if (!Dialer.kernelTimesOut() && silentProbes * PROBE_MS >= Dialer.UNACKNOWLEDGED_TIMEOUT_MS) {
+            transport.failedLinks.add(to.node());
+            Objects.requireNonNull(channel).close();
+        } else {
             queue.ask(System.nanoTime());
             flush();
         }
@@ -96,6 +112,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
 
     @Override
     public void carry(Flow flow, ByteBuf frame, int offset, int bytes) {
+        unasked = true;
         int end = offset + bytes;
         int start = Math.max(offset, Math.min(cutBytes, end));
         if (bytes < frame.readableBytes()) {
@@ -106,6 +123,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
 
     @Override
     public void ask(boolean late) {
+        unasked = false;
         put(Frames.ask(late).skipBytes(cutBytes));
     }
 
@@ -186,14 +204,15 @@ final class Link implements SendQueue.Wire<ByteBuf> {
         channel = lodger;
         fresh.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MOST_UNTAKEN_BYTES, MOST_UNTAKEN_BYTES));
         Tls tls = transport.tls;
-        fresh.write(new Preface(Preface.VERSION, tls != null, to.slot()).encode());
+        var preface = new Preface(Preface.VERSION, tls != null, to.slot());
+        fresh.write(preface.encode());
         if (tls != null) {
             HostPort peer = HostPort.parse(to.node());
             fresh.pipeline().addLast(tls.toNodes().newHandler(fresh.alloc(), peer.bareHost(), peer.port()));
         }
         var reply = new Reply(lodger);
         fresh.pipeline().addLast(new FrameDecoder(transport.pool, false), reply);
-        fresh.writeAndFlush(Frames.encode(new Hello(transport.cluster, endpoint.self, to.node()).text()));
+        fresh.writeAndFlush(new Hello(transport.cluster, endpoint.self, to.node()).encode(preface));
         Runnable giveUp = () -> {
             if (!reply.arrived && fresh.isOpen()) {
                 transport.failedLinks.add(to.node());
@@ -213,6 +232,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     private void onWelcome(boolean withChecks) {
         cutBytes = withChecks ? 0 : Frames.CHECK_BYTES;
         welcomed = true;
+        silentProbes = 0;
         flush();
     }
 
@@ -239,6 +259,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
             arrived = true;
             if (frame.toSlot() == Frames.OWN_SLOT) {
                 if (lodger.equals(channel)) {
+                    silentProbes = 0;
                     queue.onReceipt(Frames.receipt(frame), System.nanoTime());
                     flush();
                 }

@@ -126,7 +126,7 @@ class FrameDecoderTest {
         }
         List<Frame> frames =
                 channel.inboundMessages().stream().map(Frame.class::cast).toList();
-        frames.stream().limit(1).forEach(Hello::parse);
+        frames.stream().limit(1).forEach(frame -> Hello.parse(new Preface(Preface.VERSION, false, 0), frame));
         return frames.stream().skip(1).map(Frame::parse).toList();
     }
 }

@@ -193,6 +193,40 @@ class TransportTest {
     }
 
     @Test
+    void aGreetingThatIsDamagedOnItsWayGetsNoWelcome() throws Exception {
+        TestNode node = start("test", null);
+        Probe receiver = node.spawn(Address.AGENT);
+        byte[] sound = greetingTo(node.name);
+        // A longer length leaves the receiver waiting, until the time for a handshake is over.
+        for (int at = Preface.BYTES + Integer.BYTES; at < sound.length; at++) {
+            assertTurnedAway(node, sound, at);
+        }
+        assertTurnedAway(node, sound, Integer.BYTES + 1); // The last release's version.
+
+        try (Socket socket = connect(node)) {
+            socket.getOutputStream().write(sound);
+            write(socket, Frames.encode(0, Address.AGENT, message(7)));
+            assertThat(receiver.next().number()).isEqualTo(7);
+        }
+    }
+
+    /** What a real node sends first, when it calls this one. */
+    private static byte[] greetingTo(String node) {
+        var preface = new Preface(Preface.VERSION, false, Address.AGENT);
+        return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(
+                preface.encode(), new Hello("test", new Address("127.0.0.1:1", 0), node).encode(preface)));
+    }
+
+    private static void assertTurnedAway(TestNode node, byte[] greeting, int damagedAt) throws IOException {
+        byte[] damaged = greeting.clone();
+        damaged[damagedAt] ^= 1;
+        try (Socket socket = connect(node)) {
+            socket.getOutputStream().write(damaged);
+            assertClosed(socket);
+        }
+    }
+
+    @Test
     void aReceiverOfTheLastReleaseGetsNoChecks() throws Exception {
         try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             start("test", null)

@@ -167,6 +167,10 @@ public final class SendQueue<M> {
         late = false;
     }
 
+    public boolean awaitsReceipt() {
+        return !asks.isEmpty();
+    }
+
     /** The connection is gone. Drops what waits, and tells all who used it. The queue is of no use afterwards. */
     public void fail(long nowNanos) {
         setFull(false, nowNanos);
