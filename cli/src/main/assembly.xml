@@ -59,5 +59,26 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
+    <!-- These libraries would unpack themselves among the temporary files, which may be read-only or noexec. -->
+    <dependencySet>
+      <outputDirectory>lib/native</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.netty:netty-transport-native-epoll</include>
+        <include>io.netty:netty-tcnative-boringssl-static</include>
+        <include>com.github.luben:zstd-jni</include>
+        <include>org.xerial.snappy:snappy-java</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+          <include>linux/amd64/*.so</include>
+          <include>linux/aarch64/*.so</include>
+          <include>org/xerial/snappy/native/Linux/x86_64/*.so</include>
+          <include>org/xerial/snappy/native/Linux/aarch64/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -7,6 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +33,45 @@ class FullHeapTest {
         } finally {
             process.destroyForcibly();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node", "ingest", "forward"})
+    @EnabledOnOs(OS.LINUX)
+    void thatTakesNoTemporaryFile(String command) throws Exception {
+        Process process = startWithoutTemporaryFiles(command, PIPE_BYTES);
+        try {
+            assertThat(process.waitFor(60, TimeUnit.SECONDS)).isTrue();
+            assertThat(process.exitValue()).isEqualTo(3);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    /** Any other process would be killed with process 1 of a container, before it had passed the reason on. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void javaItselfWritesToThePipeThatTheNodeWasGiven() throws Exception {
+        Path java = Files.createDirectory(folder.resolve("bin")).resolve("java");
+        Files.writeString(java, """
+                #!/bin/sh
+                case $* in *-jar*) exec readlink /proc/self/fd/1 /proc/self/fd/2 ;; esac
+                exec '%s/bin/java' "$@"
+                """.formatted(System.getProperty("java.home")));
+        Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+        var launcher = new ProcessBuilder("sh", "src/main/dist/bin/starling", "node").redirectErrorStream(true);
+        launcher.environment().put("JAVA_HOME", folder.toString());
+
+        try (var output = launcher.start().inputReader()) {
+            assertThat(output.readLine()).startsWith("pipe:").isEqualTo(output.readLine());
+        }
+    }
+
+    private Process startWithoutTemporaryFiles(String command, int logBytes) throws IOException {
+        var launcher = new ProcessBuilder("sh", "src/main/dist/bin/starling", command).redirectErrorStream(true);
+        launcher.environment().put("JAVA_HOME", javaThatFillsItsHeap(logBytes).toString());
+        launcher.environment().put("TMPDIR", folder.resolve("missing").toString());
+        return launcher.start();
     }
 
     /** It runs a program of its own in place of the package's. */

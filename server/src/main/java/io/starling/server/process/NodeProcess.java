@@ -11,6 +11,7 @@ import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
+import io.starling.server.disk.TempFolder;
 import io.starling.server.net.Tls;
 import io.starling.server.runtime.ForkedJobs;
 import io.starling.server.runtime.HeapWatch;
@@ -62,6 +63,7 @@ public final class NodeProcess {
                 publicPorts.isPresent() ? publicPorts.get()::metersOf : actor -> new NoMeters();
 
         folder = DataFolder.open(config.folder(), config.cluster(), settings.name());
+        TempFolder.fallBackTo(config.folder());
         var transport = new Transport(config.cluster(), settings.name(), tls);
         platform = new ThreadPlatform(transport, config.cores(), folder::diskOf, metersOf, NodeProcess::halt);
         heapWatch = HeapWatch.start(platform.room());

@@ -5,6 +5,7 @@ import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.intake.CallerFiles;
+import io.starling.server.disk.TempFolder;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -43,7 +44,7 @@ final class Spool {
             if (file == null) {
                 takeFile();
                 file = FileChannel.open(
-                        Files.createTempFile("starling-replies", null),
+                        Files.createTempFile(TempFolder.get(), "starling-replies", null),
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);
@@ -52,7 +53,10 @@ final class Spool {
                 writeAt += file.write(rest, writeAt);
             }
         } catch (IOException failure) {
-            LOG.warn("Hanging up on a writer: its unread replies do not fit in java.io.tmpdir: {}", failure.toString());
+            LOG.warn(
+                    "Hanging up on a writer: its unread replies do not fit in {}: {}",
+                    TempFolder.get(),
+                    failure.toString());
             throw failure;
         }
     }
