@@ -167,19 +167,20 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             if made is None:
                 return web.Response(status=502)
             line = {"id": "car", "outcome": "refused", "olderThanSpace": True}
+            queries.append(request.query_string)
             if int(request.headers["Starling-Sent"]) >= made:
                 applied.append(await request.json())
                 line = {"id": "car", "outcome": "applied"}
             return web.Response(text=json.dumps(line) + "\n", headers=headers)
 
         server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
-        made, applied, real = None, [], time.monotonic
+        made, applied, queries, real = None, [], [], time.monotonic
         async with Starling(str(server.make_url("")), patience=600, retry_for=0) as starling:
             self.assertEqual((await starling.write([MARK]))[0]["outcome"], "unknown")
             made = 1000 * (real() + 20)
             with mock.patch("time.monotonic", lambda: real() + 40):
                 self.assertEqual((await starling.write([REMOVAL]))[0]["outcome"], "applied")
-        self.assertEqual(applied, [REMOVAL])
+        self.assertEqual((applied, queries), ([REMOVAL], ["live=false", ""]))
 
     async def test_a_withdrawn_mark_that_shared_a_request_is_waited_out_until_its_deadline(self):
         async def serve(request):

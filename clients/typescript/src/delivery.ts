@@ -4,6 +4,8 @@ import { parse, type Encoded } from './json.js';
 import { isUnsettled, Unanswered, Unsent, type WriteResult } from './messages.js';
 import { hasLasted, type Attempt, type Nodes } from './nodes.js';
 
+export const LIVE_PATH = '/v1/write';
+export const LOAD_PATH = '/v1/write?live=false';
 const FEWEST_IN_A_REQUEST = 50;
 /** A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale. */
 const NO_ROOM_MS = 1000;
@@ -46,7 +48,10 @@ export class Delivery {
         const [sent, start] = [places.slice(0, most), performance.now()];
         this.isResting = false;
         try {
-          const replies = await this.#attempt(sent.map((place) => this.writes[place]!), attempt);
+          const replies = await this.#attempt(
+            sent.map((place) => this.writes[place]!),
+            attempt,
+          );
           for (const [index, place] of sent.entries()) results[place] = after(results[place]!, replies[index]!);
         } catch (failure) {
           if (!(failure instanceof Unsent)) throw failure;

@@ -1,6 +1,6 @@
 // The marks that have ended as unknown and may still apply. An object's next write must not overtake one.
 import { setTimeout as sleep } from 'node:timers/promises';
-import { COPY_MS, Delivery, findsNoRoom } from './delivery.js';
+import { COPY_MS, Delivery, findsNoRoom, LOAD_PATH } from './delivery.js';
 import type { Encoded } from './json.js';
 import { isUnsettled, type WriteResult } from './messages.js';
 import type { Nodes } from './nodes.js';
@@ -52,12 +52,12 @@ export class Doubts {
   }
 
   /** Those that may still be repeated afterwards have been tried for the usual time. */
-  async repeat(ids: ReadonlySet<string>, path: string): Promise<void> {
+  async repeat(ids: ReadonlySet<string>): Promise<void> {
     const byTime = new Map<number, Encoded[]>();
     for (const { mark, endedAt } of [...ids].flatMap((id) => this.#byObject.get(id) ?? [])) {
       if (!byTime.get(endedAt)?.push(mark)) byTime.set(endedAt, [mark]);
     }
-    await Promise.all([...byTime].map(([endedAt, marks]) => this.#repeat(marks, path, endedAt)));
+    await Promise.all([...byTime].map(([endedAt, marks]) => this.#repeat(marks, endedAt)));
   }
 
   async waitOut(ids: ReadonlySet<string>): Promise<void> {
@@ -67,8 +67,9 @@ export class Doubts {
     }
   }
 
-  async #repeat(marks: Encoded[], path: string, endedAt: number): Promise<void> {
-    const delivery = new Delivery(this.nodes, path, marks, endedAt);
+  /** If they were live, a node would take their old stamp for a slow way, on which any write may be missing. */
+  async #repeat(marks: Encoded[], endedAt: number): Promise<void> {
+    const delivery = new Delivery(this.nodes, LOAD_PATH, marks, endedAt);
     const spareThoseWithoutRoom = (): void =>
       delivery.results.forEach((result, place) => findsNoRoom(result) && delivery.leaveOut(place));
     await delivery.settle(spareThoseWithoutRoom).catch(() => {}); // They stay in doubt.

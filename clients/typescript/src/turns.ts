@@ -1,6 +1,6 @@
 // Keeps each object's writes in the order of the calls, also of calls that overlap.
 import type { Backlog } from './backlog.js';
-import { Delivery, findsNoRoom } from './delivery.js';
+import { Delivery, findsNoRoom, LIVE_PATH, LOAD_PATH } from './delivery.js';
 import { Doubts } from './doubts.js';
 import { encode, faultOf, type Encoded } from './json.js';
 import { Losses } from './losses.js';
@@ -9,7 +9,6 @@ import type { Nodes } from './nodes.js';
 import { requests } from './order.js';
 import type { Wait } from './ownWrites.js';
 
-const LIVE_PATH = '/v1/write';
 /** The limit of memory rises in steps, so one refusal may be only for fast growth. */
 const ATTEMPTS_BEFORE_GIVING_WAY = 2;
 
@@ -59,7 +58,7 @@ export class Turns {
   }
 
   async write(writes: readonly Write[], live: boolean): Promise<WriteResult[]> {
-    const [path, now] = [live ? LIVE_PATH : `${LIVE_PATH}?live=false`, performance.now()];
+    const [path, now] = [live ? LIVE_PATH : LOAD_PATH, performance.now()];
     const results = writes.map((write): WriteResult => {
       const fault = faultOf(write);
       const outcome = fault ? 'invalid' : 'refused';
@@ -95,7 +94,7 @@ export class Turns {
   }
 
   async #sendAfterDoubts(entries: Entry[], ids: ReadonlySet<string>, mayRepeat: boolean): Promise<void> {
-    await (mayRepeat ? this.#doubts.repeat(ids, entries[0]!.call.path) : this.#doubts.waitOut(ids));
+    await (mayRepeat ? this.#doubts.repeat(ids) : this.#doubts.waitOut(ids));
     const stopped = entries.filter(({ id }) => this.#doubts.mayRepeat(id));
     await this.#sendAll(entries, new Map(stopped.map((entry) => [entry.id, entry])));
   }
@@ -220,7 +219,9 @@ function lacksRoom({ result, isSkippedForRoom }: Entry): boolean {
 /** Whether it needs room that it does not find, while later writes to its object wait that may need none. */
 function isInTheWay(entry: Entry): boolean {
   const { next, write, call } = entry;
-  return !!next && write.needsRoom && call.path === LIVE_PATH && holdsUp(entry) && lacksRoom(entry) && laterMayFit(entry);
+  return (
+    !!next && write.needsRoom && call.path === LIVE_PATH && holdsUp(entry) && lacksRoom(entry) && laterMayFit(entry)
+  );
 }
 
 function laterMayFit(entry: Entry): boolean {

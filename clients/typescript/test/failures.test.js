@@ -163,6 +163,10 @@ test('a mark in doubt keeps its time, and so stays out of a space that was made 
   const [first, repeat, removal] = requests.map(({ headers }) => headers);
   assert.ok(Number(repeat['starling-sent']) <= Number(first['starling-sent']));
   assert.equal(repeat['starling-deadline'], removal['starling-deadline']);
+  assert.deepEqual(
+    requests.map(({ path }) => path.endsWith('live=false')),
+    [false, true, false],
+  );
 });
 
 test('a mark with an until is waited out, and not repeated', async (context) => {

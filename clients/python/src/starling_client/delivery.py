@@ -8,6 +8,8 @@ from typing import Callable
 from .messages import UNSETTLED, Unanswered, Unsent, Write, WriteResult, to_line
 from .nodes import Attempt, Nodes
 
+LIVE_PATH = "/v1/write"
+LOAD_PATH = "/v1/write?live=false"
 FEWEST_IN_A_REQUEST = 50
 # A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.
 NO_ROOM_MS = 1000

@@ -5,7 +5,7 @@ import time
 from dataclasses import dataclass
 from typing import Callable, Collection
 
-from .delivery import COPY_SECONDS, Delivery, finds_no_room
+from .delivery import COPY_SECONDS, LOAD_PATH, Delivery, finds_no_room
 from .messages import UNSETTLED, Write, WriteResult
 from .nodes import Nodes
 from .order import object_of
@@ -63,12 +63,12 @@ class Doubts:
     def may_repeat(self, id: str) -> bool:
         return id in self.by_object and self.by_object[id].may_repeat
 
-    async def repeat(self, ids: Collection[str], path: str) -> None:
+    async def repeat(self, ids: Collection[str]) -> None:
         """Those that may still be repeated afterwards have been tried for the usual time."""
         by_millisecond: dict[int, list[Write]] = {}
         for doubt in (self.by_object[id] for id in ids if self.may_repeat(id)):
             by_millisecond.setdefault(round(1000 * doubt.ended_at), []).append(doubt.mark)
-        await asyncio.gather(*(self._repeat(marks, path, ms / 1000) for ms, marks in by_millisecond.items()))
+        await asyncio.gather(*(self._repeat(marks, ms / 1000) for ms, marks in by_millisecond.items()))
 
     async def wait_out(self, ids: Collection[str]) -> None:
         for id in ids:
@@ -76,13 +76,14 @@ class Doubts:
                 await asyncio.sleep(doubt.over_at - time.monotonic())
                 self.by_object.pop(id, None)
 
-    async def _repeat(self, marks: list[Write], path: str, ended_at: float) -> None:
+    async def _repeat(self, marks: list[Write], ended_at: float) -> None:
+        """If they were live, a node would take their old stamp for a slow way, on which any write may be missing."""
         def spare_those_without_room() -> None:
             for place, result in enumerate(delivery.results):
                 if finds_no_room(result):
                     delivery.leave_out(place)
 
-        delivery = Delivery(self._nodes, path, marks, spare_those_without_room, ended_at)
+        delivery = Delivery(self._nodes, LOAD_PATH, marks, spare_those_without_room, ended_at)
         await delivery.end()
         for mark, result in zip(marks, delivery.results):
             self.on_ended(mark, result, ended_at, delivery.doubted_deadline)

@@ -8,7 +8,7 @@ from typing import Any, Callable, Container, Coroutine, Iterable
 
 from .backlog import Backlog
 from .calls import Call
-from .delivery import Delivery, finds_no_room
+from .delivery import LIVE_PATH, LOAD_PATH, Delivery, finds_no_room
 from .doubts import Doubts
 from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
@@ -16,7 +16,6 @@ from .nodes import Nodes
 from .order import object_of, requests, with_release_key
 from .own_writes import Wait
 
-LIVE_PATH = "/v1/write"
 # The limit of memory rises in steps, so one refusal may be only for fast growth.
 ATTEMPTS_BEFORE_GIVING_WAY = 2
 
@@ -87,7 +86,7 @@ class Turns:
         self._senders: set[asyncio.Task[None]] = set()
 
     def queue(self, call: Call) -> None:
-        batch = Batch(call, LIVE_PATH if call.live else f"{LIVE_PATH}?live=false", len(call.writes))
+        batch = Batch(call, LIVE_PATH if call.live else LOAD_PATH, len(call.writes))
         entries = [Entry(batch, with_release_key(write), object_of(write)) for write in call.writes]
         free, held_by = [], []
         for entry in entries:
@@ -129,7 +128,7 @@ class Turns:
         sender.add_done_callback(self._senders.discard)
 
     async def _send_after_doubts(self, entries: list[Entry], ids: set[str], may_repeat: bool) -> None:
-        await (self._doubts.repeat(ids, entries[0].batch.path) if may_repeat else self._doubts.wait_out(ids))
+        await (self._doubts.repeat(ids) if may_repeat else self._doubts.wait_out(ids))
         await self._send_all(entries, {entry.id: entry for entry in entries if self._doubts.may_repeat(entry.id)})
 
     async def _send_all(self, entries: list[Entry], failed: dict[str, Entry]) -> None:

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
@@ -204,8 +205,9 @@ class OrderTest extends TwoGateways {
         List<Long> doubted = new ArrayList<>();
         first.onWrite = (request, replies) -> {
             sent.add(request);
-            Outcome outcome =
-                    !request.getWrites(0).hasMark() ? Outcome.APPLIED : sent.size() == 1 ? Outcome.UNKNOWN : withoutRoom;
+            Outcome outcome = !request.getWrites(0).hasMark()
+                    ? Outcome.APPLIED
+                    : sent.size() == 1 ? Outcome.UNKNOWN : withoutRoom;
             doubted.add(outcome == Outcome.UNKNOWN ? request.getDeadline() : 0);
             replies.onNext(reply(request, outcome).toBuilder()
                     .setRetryAfterMs(sent.size() == 1 ? 0 : 1000)
@@ -220,6 +222,22 @@ class OrderTest extends TwoGateways {
         assertThat(time.await(removed).outcome()).isEqualTo(Outcome.APPLIED);
         assertThat(sent.get(sent.size() - 1).getSent() - Collections.max(doubted))
                 .isBetween(5_500L, 6_500L);
+    }
+
+    /** A node of 0.8.0 would end the call for that field. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatIsNotLiveSinceItsStampIsOld(boolean nodeTakesThat) {
+        first.takesNotLive = nodeTakesThat;
+        List<Boolean> notLive = new ArrayList<>();
+        first.onWrite = (request, replies) -> {
+            notLive.add(request.getNotLive());
+            replies.onNext(reply(request, notLive.size() == 1 ? Outcome.UNKNOWN : Outcome.APPLIED));
+        };
+
+        write(options(first).retryFor(Duration.ZERO), List.of(CLAIM, removal(2)));
+
+        assertThat(notLive).containsExactly(false, nodeTakesThat, false);
     }
 
     @Test

@@ -84,6 +84,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     final AtomicInteger connections = new AtomicInteger();
 
     volatile int packing;
+    volatile boolean takesNotLive;
     volatile int creditMs;
     final List<Long> settled = new CopyOnWriteArrayList<>();
 
@@ -300,6 +301,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 replies.onNext(WriteReply.newBuilder()
                         .setNumber(request.getNumber())
                         .setPacking(packing)
+                        .setTakesNotLive(takesNotLive)
                         .setCreditMs(creditMs)
                         .setTime(request.hasSent() ? clockMillis.getAsLong() : 0)
                         .build());

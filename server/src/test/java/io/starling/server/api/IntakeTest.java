@@ -158,6 +158,18 @@ class IntakeTest {
     }
 
     @Test
+    void oneRequestOfALiveStreamCanBeALoad() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var call = call(served, null, null);
+
+            call.write(request(1).toBuilder().setNotLive(true).build());
+            call.write(request(1));
+
+            assertThat(List.of(arrivals.take().kind(), arrivals.take().kind())).containsExactly(Kind.BULK, Kind.LIVE);
+        }
+    }
+
+    @Test
     void aStreamThatReadsNoRepliesHoldsNothingBackAndHasItsBacklogRefused() throws Exception {
         try (var served = new Served(cluster.ports())) {
             var call = call(served, null, null);

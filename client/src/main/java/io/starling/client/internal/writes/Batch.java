@@ -182,9 +182,14 @@ public final class Batch {
         }
     }
 
-    /** The time with which it is stamped. A repeat has a batch to itself. */
+    /** A repeat has a batch to itself. */
+    boolean isRepeat() {
+        return !runs.isEmpty() && runs.get(0).submission.isRepeat;
+    }
+
+    /** The time with which it is stamped. */
     long stampNanos(long now) {
-        return runs.isEmpty() ? now : Math.min(now, runs.get(0).submission.stampNanos);
+        return isRepeat() ? Math.min(now, runs.get(0).submission.stampNanos) : now;
     }
 
     /** Its request without the writes. */

@@ -85,7 +85,8 @@ final class Doubts {
             if (submission.goesAlone(index) && submission.results.wasUnknown(index)) {
                 add(submission, index, batch.attempts.doubtedDeadlineNanos, now);
             }
-            Doubt doubt = batch.findsNoRoom && submission.goesAlone(index) ? byObject.get(submission.idHash(index)) : null;
+            Doubt doubt =
+                    batch.findsNoRoom && submission.goesAlone(index) ? byObject.get(submission.idHash(index)) : null;
             if (doubt != null) {
                 doubt.mayRepeat = false;
             }
@@ -96,8 +97,9 @@ final class Doubts {
         ByteString write = WriteRows.spell(submission.sheet(), index);
         if (hasKey(write)) {
             boolean hasUntil = submission.results.get(index).until() != 0;
-            long leftNanos =
-                    hasUntil ? UNTIL_NANOS : deadlineNanos == Batch.NEVER ? COPY_NANOS : deadlineNanos + TAKEN_NANOS - now;
+            long leftNanos = hasUntil
+                    ? UNTIL_NANOS
+                    : deadlineNanos == Batch.NEVER ? COPY_NANOS : deadlineNanos + TAKEN_NANOS - now;
             Doubt doubt = byObject.computeIfAbsent(submission.idHash(index), absent -> new Doubt(write));
             doubt.endedNanos = Math.min(now, submission.stampNanos);
             doubt.mayRepeat |= !hasUntil;
@@ -115,7 +117,9 @@ final class Doubts {
     }
 
     void forgetOver(long now) {
-        byObject.values().removeIf(doubt -> doubt.overNanos <= now && (!doubt.mayRepeat || doubt.endedNanos + COPY_NANOS <= now));
+        byObject.values()
+                .removeIf(
+                        doubt -> doubt.overNanos <= now && (!doubt.mayRepeat || doubt.endedNanos + COPY_NANOS <= now));
     }
 
     /** Only a renewal lacks one, and a late copy of that revives nothing. */

@@ -17,7 +17,8 @@ final class GivingWay {
     private final Map<Long, Integer> toCome = new HashMap<>();
 
     GivingWay(Batch batch) {
-        ObjIntConsumer<Submission> count = (submission, index) -> toCome.merge(submission.idHash(index), 1, Integer::sum);
+        ObjIntConsumer<Submission> count =
+                (submission, index) -> toCome.merge(submission.idHash(index), 1, Integer::sum);
         batch.forEach(count);
         if (batch.waiting != null) {
             batch.waiting.forEach(count);

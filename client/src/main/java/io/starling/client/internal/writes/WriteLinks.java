@@ -460,6 +460,8 @@ final class WriteLinks {
         /** The highest that its gateway has named. */
         private int packingRead;
 
+        private boolean takesNotLive;
+
         private long owedSinceNanos;
 
         /** Whether it leads through a balancer to a node that failed the last request, and had lost the cluster's time. */
@@ -528,7 +530,9 @@ final class WriteLinks {
             long sent = clock.millisAt(batch.stampNanos(now));
             long deadline = sent == 0 ? 0 : clock.millisAt(now) + validNanos(batch) / Loop.MILLI;
             batch.attempts.onSent(gateway, newestNumber, sent == 0 ? Batch.NEVER : now + validNanos(batch));
-            var head = tellMissing(batch.head(newestNumber, sent, deadline), now);
+            var head = batch.head(newestNumber, sent, deadline);
+            // A node would take a live repeat's old stamp for a slow way, on which any write may be missing.
+            head = batch.isRepeat() && takesNotLive ? head.setNotLive(true) : tellMissing(head, now);
             send(packing.encode(head, batch, packingRead));
         }
 
@@ -670,6 +674,7 @@ final class WriteLinks {
                 return;
             }
             packingRead = Math.max(packingRead, reply.getPacking());
+            takesNotLive |= reply.getTakesNotLive();
             Request request = unanswered.get(reply.getNumber());
             Batch batch = request == null ? null : request.batch;
             if (batch != null

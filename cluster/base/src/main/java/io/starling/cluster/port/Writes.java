@@ -36,6 +36,7 @@ public final class Writes {
     private boolean briefReply;
     private boolean behind;
     private boolean hasQueue;
+    private boolean notLive;
     private boolean startsWithAdminOp;
     private boolean restricted;
     private boolean byOperator;
@@ -80,6 +81,9 @@ public final class Writes {
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 behind = field.value() != 0;
                 hasQueue = true;
+            } else if (field.number() == WriteRequest.NOT_LIVE_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                notLive = field.value() != 0;
             } else if (field.number() == WriteRequest.SENT_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_FIXED64) {
                 stamp = new Stamp(field.value(), stamp.deadlineMs());
@@ -191,6 +195,11 @@ public final class Writes {
     /** Whether its sender says that it is behind, or that it is not. */
     public boolean hasQueue() {
         return hasQueue;
+    }
+
+    /** Whether nobody waits for it, even if its call is live. */
+    public boolean isNotLive() {
+        return notLive;
     }
 
     /** Takes the space's number. */

@@ -77,7 +77,10 @@ public enum RowRule {
     PROVED_RESTORES(8),
 
     /** The repeat of a write from before format 5 gets its first outcome, wherever the table can tell that. */
-    EARLY_REPEATS(8);
+    EARLY_REPEATS(8),
+
+    /** Without room for a copy of a long set of labels, a renewal's expiry is rounded up, so that objects go on sharing theirs. */
+    ROUNDED_RENEWALS(8);
 
     final int since;
 

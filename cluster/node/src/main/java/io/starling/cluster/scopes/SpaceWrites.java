@@ -1,11 +1,11 @@
 package io.starling.cluster.scopes;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.Watermark;
+import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;

@@ -56,9 +56,11 @@ public final class EncodedReply {
         count = request.count();
         brief = request.wantsBriefReply();
         packed = request.isPacked();
+        boolean greets = count == 0 && request.wantsTime();
         rest = WriteReply.newBuilder()
                 .setNumber(request.number())
-                .setPacking(count == 0 && request.wantsTime() ? WriteRows.PACKING : 0);
+                .setPacking(greets ? WriteRows.PACKING : 0)
+                .setTakesNotLive(greets);
     }
 
     /** The reply to a request that was not let in. Its writes are not checked, so that a refusal costs little. */

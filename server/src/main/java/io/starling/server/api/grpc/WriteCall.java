@@ -158,7 +158,7 @@ final class WriteCall extends RepliedCall<Writes> {
                             .ofRun(run)
                             .withCopies(copies)
                             .byOperator(roles.contains(Role.OPERATOR)),
-                    arrival(),
+                    request.isNotLive() ? new Arrival(connection().earliestNanos(), Arrival.Kind.BULK) : arrival(),
                     reply);
         }
     }

@@ -106,10 +106,15 @@ final class Growth {
      */
     static boolean allowsParting(Table table, int found, Row row, LabelSet labels, boolean renews, int marksBefore) {
         int before = table.labelsNumber(found);
-        return table.labelSets.hasOneHolder(before)
-                || labels.encoded().size() <= SLIGHT_BYTES
+        return partsCheaply(table, found, labels)
                 || (!renews && (marksBefore <= FEW_MARKS || !labels.hasMarks()))
                 || allowsRelease(table, row, table.labelSets.weightOfChange(before, labels));
+    }
+
+    /** Whether the object has a set of its own, or these labels are short. */
+    static boolean partsCheaply(Table table, int found, LabelSet labels) {
+        return table.labelSets.hasOneHolder(table.labelsNumber(found))
+                || labels.encoded().size() <= SLIGHT_BYTES;
     }
 
     /** Whether it has used up its overdraft too. */

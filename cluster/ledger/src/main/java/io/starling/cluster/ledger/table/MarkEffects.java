@@ -24,6 +24,9 @@ final class MarkEffects {
     /** Rounds a snapshot up. It is part of the disk format. */
     private static final long ABOUT_AN_HOUR = (1L << 32) - 1;
 
+    /** A rounded renewal lasts at most one such part longer. It is part of the disk format. */
+    private static final int PARTS_OF_A_RENEWAL = 16;
+
     private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
 
@@ -32,6 +35,10 @@ final class MarkEffects {
         static Verdict of(Outcome outcome) {
             return new Verdict(outcome, Reason.NO_REASON, ObjectState.NEVER);
         }
+    }
+
+    private record Spared(boolean drops, boolean expiry) {
+        static final Spared NOTHING = new Spared(false, false);
     }
 
     MarkEffects(Exceptions exceptions, @Nullable ShardWatcher watcher) {
@@ -43,12 +50,12 @@ final class MarkEffects {
         Mark mark = row.payload(bytes, Mark.parser());
         KeyedMark keyed = KeyedMark.of(table, row, bytes, mark);
         if (keyed == null) {
-            answer(table, mark, markOnce(table, found, row, bytes, mark, null, false), table.snapshot);
+            answer(table, mark, markOnce(table, found, row, bytes, mark, null, Spared.NOTHING), table.snapshot);
             return;
         }
         MarkKeys.FirstUse first = keyed.earlierUse();
         if (first == null) {
-            Verdict verdict = markOnce(table, found, row, bytes, mark, keyed.name, false);
+            Verdict verdict = markOnce(table, found, row, bytes, mark, keyed.name, Spared.NOTHING);
             if (verdict.outcome != Outcome.REFUSED) {
                 keyed.remember(verdict.outcome, verdict.reason, verdict.expires);
             }
@@ -102,10 +109,11 @@ final class MarkEffects {
 
     /**
      * @param name under which its key would be kept, if it has one
-     * @param sparing whether its drops must leave nothing that would set its object's labels apart from others'
+     * @param spared which of its effects must leave nothing that would set its object's labels apart from others'
      */
     private Verdict markOnce(
-            Table table, int found, Row row, byte[] bytes, Mark mark, byte @Nullable [] name, boolean sparing) {
+            Table table, int found, Row row, byte[] bytes, Mark mark, byte @Nullable [] name, Spared spared) {
+        boolean sparing = spared.drops;
         int keyWeight = name == null ? 0 : Growth.weightOfKey(name.length);
         long keyRoom = name == null ? 0 : Growth.roomForKey(table, row, name);
         boolean present = table.isPresent(found);
@@ -139,6 +147,7 @@ final class MarkEffects {
         }
         boolean addsNothing = mark.getRenew() || (mark.getAddCount() == 0 && labels.markCount() < marksBefore);
         long due = expiry(row, table.markClock.timeAt(table.snapshot));
+        due = spared.expiry ? roundedUp(due, row.ttlMicros) : due;
         List<String> granted = mark.getRenew() ? renewed(mark, labels) : mark.getAddList();
         long expires = table.markClock.snapshotAt(
                 mark.getRenew() ? labels.renew(granted, due) : labels.add(granted, mark.getHolder(), due));
@@ -174,8 +183,12 @@ final class MarkEffects {
             return Verdict.of(Outcome.REFUSED);
         }
         if (!fits && row.follows(RowRule.WEIGHED_RELEASES) && !Growth.allowsTraces(table, found, row, after)) {
-            if (drops && !sparing) {
-                return markOnce(table, found, row, bytes, mark, name, true);
+            boolean rounds = mark.getRenew()
+                    && row.ttlMicros != 0
+                    && row.follows(RowRule.ROUNDED_RENEWALS)
+                    && !Growth.partsCheaply(table, found, after);
+            if (spared.equals(Spared.NOTHING) && (drops || rounds)) {
+                return markOnce(table, found, row, bytes, mark, name, new Spared(drops, rounds));
             } else if (!Growth.allowsParting(table, found, row, after, mark.getRenew(), marksBefore)) {
                 return Verdict.of(Outcome.REFUSED);
             }
@@ -245,6 +258,10 @@ final class MarkEffects {
 
     private static List<String> renewed(Mark mark, LabelDraft labels) {
         return mark.getAddCount() > 0 ? mark.getAddList() : labels.heldBy(mark.getHolder());
+    }
+
+    private static long roundedUp(long expires, long ttlMicros) {
+        return expires | (Long.highestOneBit(Math.max(1, ttlMicros / PARTS_OF_A_RENEWAL)) - 1);
     }
 
     private static long expiry(Row row, long from) {

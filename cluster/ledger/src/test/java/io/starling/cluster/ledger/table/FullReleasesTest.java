@@ -10,6 +10,7 @@ import io.starling.cluster.rows.GrowthLimit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,11 +54,13 @@ class FullReleasesTest {
         assertWithinTheOverdraft();
     }
 
-    @Test
-    void renewalsStayWithinItAndLeaveTheReleasesRoom() {
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8})
+    void renewalsStayWithinItAndLeaveTheReleasesRoom(int format) {
+        table.format = format;
         fill(2, 0);
 
-        assertThat(renewEach()).contains(APPLIED, REFUSED);
+        assertThat(Set.copyOf(renewEach())).isEqualTo(format == 7 ? Set.of(APPLIED, REFUSED) : Set.of(APPLIED));
 
         assertWithinTheOverdraft();
         assertThat(markEach(id -> "drop:'m1' holder:'a' key:'k'", "")).containsOnly(APPLIED);
@@ -67,19 +70,37 @@ class FullReleasesTest {
     void releasesOfEverOtherSubsetsStayWithinIt() {
         fill(10, 0);
 
-        markEach(id -> "drop:[" + marks(BitSet.valueOf(new long[] {id + 1}).stream()) + "] holder:'a' key:'k'", "");
+        releaseSubsets();
 
         assertWithinTheOverdraft();
     }
 
     @Test
     @ExpectedToFail(
-            value = "crash-24: each new expiry needs a copy of the tags, for which there is no memory",
+            value = "K53: each subset of the marks needs a copy of the tags, for which there is no memory",
             withExceptions = AssertionError.class)
-    void everyRenewalApplies() {
+    void andAllApply() {
+        fill(10, 0);
+
+        assertThat(releaseSubsets()).containsOnly(APPLIED);
+    }
+
+    @Test
+    void everyRenewalAppliesAndLastsAtMostASixteenthLonger() {
         fill(1, 0);
 
-        assertThat(renewEach()).containsOnly(APPLIED);
+        for (int round = 0; round < 10; round++) {
+            long start = table.snapshot;
+            assertThat(renewEach()).containsOnly(APPLIED);
+
+            assertThat(table.objects())
+                    .allSatisfy(object -> assertThat(object.getMarkExpiresOrThrow("m0")
+                                    - start
+                                    - (Long.parseLong(object.getId()) + 1) * (SECOND / 100))
+                            .isBetween(600 * SECOND, 600 * SECOND * 17 / 16));
+            assertWithinTheOverdraft();
+            table.snapshot += 190 * SECOND;
+        }
     }
 
     @Test
@@ -102,6 +123,11 @@ class FullReleasesTest {
         }
         ceiling = table.table.weight() + 4_000_000;
         table.limit = GrowthLimit.of(ceiling, true);
+    }
+
+    private List<Outcome> releaseSubsets() {
+        return markEach(
+                id -> "drop:[" + marks(BitSet.valueOf(new long[] {id + 1}).stream()) + "] holder:'a' key:'k'", "");
     }
 
     private List<Outcome> renewEach() {
