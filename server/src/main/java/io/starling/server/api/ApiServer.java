@@ -2,7 +2,6 @@ package io.starling.server.api;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -45,8 +44,6 @@ public final class ApiServer implements AutoCloseable {
     /** A node that stands by holds few buffers, and may keep one part in so many of their limit as copies of writes. */
     private static final int KEPT_PARTS = 4;
 
-    private static final Duration ANSWERING = Duration.ofMillis(500);
-
     /** For the leader to hear of the last tickets. */
     private static final Duration TELLING = Duration.ofMillis(300);
 
@@ -65,16 +62,14 @@ public final class ApiServer implements AutoCloseable {
     }
 
     private final WritePort writes;
-    private final Server server;
-    private final SharedPort port;
+    private final Entry entry;
     private final Loops loops;
     private final Workers workers;
 
-    private ApiServer(WritePort writes, Server server, SharedPort port, Loops loops, Workers workers) {
+    private ApiServer(WritePort writes, Entry entry, Loops loops, Workers workers) {
         this.writes = writes;
         this.loops = loops;
-        this.server = server;
-        this.port = port;
+        this.entry = entry;
         this.workers = workers;
     }
 
@@ -142,17 +137,35 @@ public final class ApiServer implements AutoCloseable {
                 loops,
                 new LiveWriters(ports, setup.access()),
                 bufferBytes / KEPT_PARTS);
-        SharedPort port = new SharedPort(
-                tls, mostConnections, http::install, standby, new Partings(ports), loops::nanos, setup.access(), () -> {
-                    grpc.followReadiness();
-                    fullness.accept(memory.fullness());
-                });
+        Runnable whileCalled = () -> {
+            grpc.followReadiness();
+            fullness.accept(memory.fullness());
+        };
+        Entry.Opener opener = address -> {
+            var port = new SharedPort(
+                    tls,
+                    mostConnections,
+                    http::install,
+                    standby,
+                    new Partings(ports),
+                    loops::nanos,
+                    setup.access(),
+                    whileCalled);
+            NettyServerBuilder builder = builderFor(address, loops)
+                    .channelFactory(loops.listeners(tls != null, () -> port.onCalled(loops.acceptor()), connection -> {
+                        Holdings.install(connection, shares);
+                        port.setUp(connection);
+                    }));
+            return new Entry.Opening(grpc.build(builder).start(), port);
+        };
         ports.writes().attach(loops);
-        NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
-                .channelFactory(loops.listeners(tls != null, () -> port.onCalled(loops.acceptor()), connection -> {
-                    Holdings.install(connection, shares);
-                    port.setUp(connection);
-                }))
+        var entry = new Entry(setup.address(), opener, loops::hasCallers);
+        ports.writes().tickets().attach(entry);
+        return new ApiServer(ports.writes(), entry, loops, workers);
+    }
+
+    private static NettyServerBuilder builderFor(InetSocketAddress address, Loops loops) {
+        return NettyServerBuilder.forAddress(address)
                 .bossEventLoopGroup(loops.acceptor())
                 .workerEventLoopGroup(loops)
                 .withOption(ChannelOption.SO_REUSEADDR, true)
@@ -167,11 +180,10 @@ public final class ApiServer implements AutoCloseable {
                 .keepAliveTime(30, TimeUnit.SECONDS)
                 .permitKeepAliveTime(500, TimeUnit.MILLISECONDS)
                 .permitKeepAliveWithoutCalls(true);
-        return new ApiServer(ports.writes(), grpc.build(builder).start(), port, loops, workers);
     }
 
     public InetSocketAddress address() {
-        return (InetSocketAddress) server.getListenSockets().get(0);
+        return entry.address();
     }
 
     /** The event loops, for the node's watchdog. */
@@ -181,7 +193,7 @@ public final class ApiServer implements AutoCloseable {
 
     @VisibleForTesting
     Collection<Channel> connections() {
-        return port.connections();
+        return entry.connections();
     }
 
     /** Frees the port, answers the open writes, hangs up, and hands the tickets over. Must not be called on an event loop. */
@@ -197,10 +209,7 @@ public final class ApiServer implements AutoCloseable {
     public void close(Duration spare) {
         long endNanos = System.nanoTime() + Math.max(0, spare.toNanos());
         writes.tickets().onClosing();
-        server.shutdown();
-        port.answerOpenWrites(Duration.ofNanos(endNanos - System.nanoTime()).plus(ANSWERING));
-        server.shutdownNow();
-        port.hangUp(endNanos + ANSWERING.toNanos());
+        entry.close(endNanos);
         long patienceNanos = Math.max(0, endNanos - System.nanoTime());
         var handedOver = new CountDownLatch(1);
         writes.tickets().handOver(patienceNanos, handedOver::countDown);

@@ -10,6 +10,7 @@ import io.starling.server.api.intake.Connection;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hangs up on the callers of a node that stops, stands by, or keeps refusing. A balancer turns only new connections
@@ -19,13 +20,13 @@ final class Partings {
     /** For a new caller to make its request, and for a writer to read its refusals. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final String STOPPING = "this node is stopping. Try another node.";
-
     private static final AttributeKey<Served> SERVED = AttributeKey.valueOf("served");
 
     private final Ports ports;
     private volatile boolean parting;
-    private volatile boolean stopping;
+    /** Why it takes no more writes, once that is so. */
+    private volatile @Nullable String stopping;
+
     private long partingNanos;
 
     /** Only its connection's loop changes it. */
@@ -46,8 +47,9 @@ final class Partings {
     /** This node answers the connection itself. */
     void onServed(Connection connection) {
         connection.attr(SERVED).set(new Served(false));
-        if (stopping) {
-            OpenWrites.of(connection).stop(STOPPING);
+        String reason = stopping;
+        if (reason != null) {
+            OpenWrites.of(connection).stop(reason);
         }
     }
 
@@ -60,12 +62,12 @@ final class Partings {
      * For one look the node still serves, and each response ends its connection, so a busy caller leaves without a failure. Then it
      * takes no more writes. Returns once all have their replies, and the last has had one more look's time to leave.
      */
-    void answerBeforeStop(Collection<Channel> connections, Duration within) {
+    void answerBeforeStop(Collection<Channel> connections, String reason, Duration within) {
         if (!connections.isEmpty()) {
             connections.forEach(HttpApi::closeAfterResponse);
             Uninterruptibles.sleepUninterruptibly(OpenWrites.LOOK);
         }
-        stopping = true;
+        stopping = reason;
         connections.forEach(HttpApi::closeIfIdle);
         boolean wasAnswering = false;
         for (long look = 1;
@@ -73,7 +75,7 @@ final class Partings {
                 look++) {
             boolean answering = false;
             for (Channel connection : connections) {
-                answering |= OpenWrites.of(connection).stop(STOPPING);
+                answering |= OpenWrites.of(connection).stop(reason);
             }
             if (!answering && !wasAnswering) {
                 return;

@@ -164,8 +164,8 @@ final class SharedPort {
     }
 
     /** Call it once the listener is closed. It blocks, and must not be called on an event loop. */
-    void answerOpenWrites(Duration within) {
-        partings.answerBeforeStop(connections, within);
+    void answerOpenWrites(String reason, Duration within) {
+        partings.answerBeforeStop(connections, reason, within);
     }
 
     /** Blocks too, until no further ticket can come of the writes that it has passed on, or until that time. */
@@ -174,6 +174,11 @@ final class SharedPort {
         while (standby.keepsWrites() && System.nanoTime() - endNanos < 0) {
             Uninterruptibles.sleepUninterruptibly(TICK_MS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    /** Its way to a gateway has been told that this node stops, and so is of no use to later callers. */
+    void endLink() {
+        standby.endLink();
     }
 
     private final class FirstBytes extends ByteToMessageDecoder implements Closing.LastReader {

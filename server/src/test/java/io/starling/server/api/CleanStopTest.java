@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,43 @@ class CleanStopTest {
             reply.run();
             assertThat(readAll(slow)).contains("\"outcome\":\"applied\"", "connection: close");
             stop.get();
+        }
+    }
+
+    @Test
+    void aPortThatIsShutForAWhileDoesTheSameAndThenServesAgain() throws Exception {
+        try (var node = new Served(ports.ports())) {
+            var shut = new CompletableFuture<Void>();
+            try (Socket feed = node.connect();
+                    Socket slow = node.connect()) {
+                Runnable reply = beginFeedAndHoldAWrite(feed, slow);
+
+                ports.door.shut(() -> shut.complete(null));
+                awaitEnd(feed);
+                send(feed, chunk(update(2).substring(9) + update(3)));
+
+                assertThatExceptionOfType(ConnectException.class).isThrownBy(node::connect);
+                assertThat(shut).isNotDone();
+                reply.run();
+                assertThat(readAll(slow)).contains("\"outcome\":\"applied\"");
+            }
+            shut.get();
+            assertThat(ports.nextEndOfTicket()).isEqualTo("default 2 3");
+
+            ports.acknowledger = Runnable::run;
+            ports.door.open();
+
+            assertThat(postOnceListening(node, update(4))).contains("\"outcome\":\"applied\"");
+        }
+    }
+
+    private static String postOnceListening(Served node, String write) throws Exception {
+        for (; ; Thread.sleep(1)) {
+            try {
+                return node.raw(post(write));
+            } catch (ConnectException notYet) {
+                // It binds on a thread of its own.
+            }
         }
     }
 

@@ -19,6 +19,7 @@ import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Door;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
@@ -59,6 +60,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final BlockingQueue<Reply<RecoverReply>> recoveries = new LinkedBlockingQueue<>();
 
     /** What has become of each ticket, after its space's name: "opened", "closed", "unread" or its writes' numbers. */
+    volatile Door door;
+
     final BlockingQueue<String> tickets = new LinkedBlockingQueue<>();
 
     volatile boolean knowsSpaces = true;
@@ -129,6 +132,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
             @Override
             public Ticket open(String space, long triedNanos) {
                 return ticketOf(space);
+            }
+
+            @Override
+            public void attach(Door next) {
+                door = next;
             }
 
             @Override

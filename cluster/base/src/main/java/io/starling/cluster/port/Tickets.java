@@ -28,6 +28,9 @@ public interface Tickets {
      */
     Ticket open(String space, long triedNanos);
 
+    /** Lets a node that is too slow take itself out. Without a door, results wait for it. */
+    default void attach(Door door) {}
+
     /** The node is closing its port, so its beats no longer show that callers could write. */
     default void onClosing() {}
 

@@ -19,6 +19,7 @@ import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.rescue.RescueFiles;
 import io.starling.cluster.spaces.Broker;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.tickets.Doorkeeper;
 import io.starling.cluster.tickets.Herald;
 import io.starling.cluster.tickets.Voice;
 import io.starling.cluster.tickets.Witness;
@@ -68,6 +69,7 @@ public final class Agent implements Actor {
     private final Witness witness;
     private final Broker broker;
     private final Optional<Herald> herald;
+    private final Optional<Doorkeeper> doorkeeper;
     private final Leadership leadership;
     private final Affiliation affiliation;
     private final boolean restarted;
@@ -141,6 +143,7 @@ public final class Agent implements Actor {
         acquaintances = new Acquaintances(env, leadership);
         broker = new Broker(env);
         witness = new Witness(env, acquaintances);
+        doorkeeper = voice.map(own -> new Doorkeeper(env, own));
         herald = voice.map(
                 own -> new Herald(env, own, acquaintances, new OverdueFile(env, platform.uptime(), own)::save));
         levelGauge = env.meters().gauge("level", "The level at which this node runs. `starling upgrade` raises it.");
@@ -282,6 +285,7 @@ public final class Agent implements Actor {
         poll = next.toBuilder().clearView().build();
         reach.onPoll(from, next);
         admin.onPoll(next);
+        doorkeeper.ifPresent(own -> own.onOrder(next.getWithdrawn()));
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());
             sourcesFile.save(next.getSources());
@@ -368,6 +372,7 @@ public final class Agent implements Actor {
                 .setView(view.get().getVersion())
                 .setDrained(drainFile.isDrainedBy(border.cluster()))
                 .setRestarted(restarted)
+                .setWithdrawn(doorkeeper.filter(Doorkeeper::isShut).isPresent())
                 .setRecovered(affiliation.isRecovered())
                 .setSources(sourcesFile.names().hash())
                 .addAllUnreachable(some(platform.unreachable()))

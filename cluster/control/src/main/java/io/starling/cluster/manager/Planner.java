@@ -151,7 +151,7 @@ final class Planner {
         roundNanos = nowNanos;
         pace.review(configuration, roll, news.getTimeOffsetMicros());
         if (pace.lateness() == Lateness.MOST_HOSTS) {
-            membership.laggards().onOverload(nowNanos);
+            membership.overload().onMostLate(nowNanos);
         }
         fullness = memory.review(
                 configuration.members().stream().map(this::memoryOf).toList());

@@ -144,7 +144,10 @@ final class Problems {
 
     private void addHealth(NodeRecord member) {
         String name = Configuration.name(member);
-        if (roll.keepsCrashing(member)) {
+        if (roll.isWithdrawn(member)) {
+            found.add("Node " + name + " is too slow for fresh results, so it has closed its port for now."
+                    + " Check its CPU and its links.");
+        } else if (roll.keepsCrashing(member)) {
             found.add("Node " + name + " keeps restarting, so its copies and its vote go to others. Read its log.");
         } else if (membership.flaps().includes(member)) {
             found.add("Node " + name + " keeps falling silent, so it gets no work. Check its machine and its links.");

@@ -275,6 +275,7 @@ final class Term {
                 .ifPresent(contact -> poll.setSources(sources.all()));
         NodeRecord member = configuration.member(node);
         if (member != null) {
+            poll.setWithdrawn(member.getWithdrawn());
             roll.of(node)
                     .flatMap(contact -> Membership.untoldDrain(member, contact))
                     .ifPresent(poll::setDrained);

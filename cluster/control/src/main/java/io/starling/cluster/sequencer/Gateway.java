@@ -124,9 +124,15 @@ final class Gateway {
         return waits || nowNanos - grewNanos < WRITING_NANOS;
     }
 
+    /** Whether it has closed its port, and answered all its writes. */
+    boolean isWithdrawn() {
+        return newest != null && newest.beat.getWord().getLast();
+    }
+
     /** Only a gateway that follows the cuts gets one, or it would be sealed again at once. */
     boolean wantsNewLog() {
         return newest != null
+                && !isWithdrawn()
                 && unanswered <= 1
                 && !hearing.trails()
                 && (log == null || log.getId() == newest.beat.getEnded());

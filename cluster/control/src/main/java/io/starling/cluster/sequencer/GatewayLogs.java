@@ -144,6 +144,16 @@ final class GatewayLogs {
         return gateways.keySet().stream().filter(this::keepsTrailing).sorted().toList();
     }
 
+    /** Those that keep hearing the cuts, and no later than the others. */
+    List<String> following(long nowNanos) {
+        return gateways.entrySet().stream()
+                .filter(each -> each.getValue().hearing.moves(nowNanos)
+                        && !each.getValue().hearing.trails())
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
     /** Those whose {@link Drag} stands out, the worst first. */
     List<String> lagging() {
         long usualNanos = Drag.usualNanos(gateways.values());
@@ -229,7 +239,9 @@ final class GatewayLogs {
                 long length = mayGrow(log, gateway, snapshot)
                         ? disks.durableLength(log.getId(), log.getLength())
                         : log.getLength();
-                if (!gateway.mercy.spares(staleAnyway, speakers.sitsOnWrites(member), nowNanos)
+                if (gateway.isWithdrawn()) {
+                    commit.addWriters(log.toBuilder().setSealed(true));
+                } else if (!gateway.mercy.spares(staleAnyway, speakers.sitsOnWrites(member), nowNanos)
                         && (gateway.hearing.trails() || gateway.storing.trails())) {
                     LOG.info(
                             "Sealing the log of {}, which does not {}",

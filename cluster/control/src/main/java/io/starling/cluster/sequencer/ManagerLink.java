@@ -126,6 +126,7 @@ final class ManagerLink {
                 .addAllLateSenders(speakers.lateSenders())
                 .addAllTrailing(logs.trailing())
                 .addAllLagging(logs.lagging())
+                .addAllFollowing(logs.following(newsNanos))
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())
                 .setUsualDelayNanos(pulses.usualDelayNanos())

@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -314,13 +313,24 @@ class CutterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K151: a slow leader hands over even to a voter that was as slow when it led",
-            withExceptions = AssertionError.class)
     void andComesToRest() {
         assertThat(lateHandOversOfSlowLeaders(7_000))
                 .as("in the third to seventh minutes")
                 .isZero();
+    }
+
+    @Test
+    void butMovesAgainOnceALeaderHasKeptUp() {
+        lateHandOversOfSlowLeaders(1_000);
+        world.runFor(millis(30_000));
+        String slow = leader;
+
+        for (int i = 0; i < 250; i++) {
+            world.node(slow).stall(Address.SEQUENCER, millis(54));
+            world.runFor(millis(60));
+        }
+
+        assertThat(leader).isNotEqualTo(slow);
     }
 
     /** Pauses whoever leads so many times, and counts from the third minute on. */

@@ -11,6 +11,7 @@ import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.node.Operator;
+import io.starling.cluster.port.Door;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.mirrors.MirrorLimits;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -52,17 +54,50 @@ final class Cluster {
     private static final long REFUSE_WITHIN_NANOS = World.millis(1_000);
 
     /** One run of a gateway's process. */
-    final class Gateway {
+    final class Gateway implements Door {
         final SimNode machine;
         final Ports ports;
         private final Node node;
         private final List<SimThread> portThreads = new ArrayList<>();
+        private final List<Runnable> hangUps = new ArrayList<>();
         private int connections;
+        private boolean shut;
 
         private Gateway(SimNode machine, Node node) {
             this.machine = machine;
             this.node = node;
             this.ports = node.ports().orElseThrow();
+            ports.writes().tickets().attach(this);
+        }
+
+        /** What has come so far is still read. */
+        @Override
+        public void shut(Runnable then) {
+            shut = true;
+            hangUps.forEach(hangUp -> world.after(0, hangUp));
+            hangUps.clear();
+            var reading = new AtomicInteger(1 + portThreads.size());
+            Runnable onRead = () -> {
+                if (reading.decrementAndGet() == 0) {
+                    then.run();
+                }
+            };
+            portThreads.forEach(thread -> thread.execute(onRead));
+            world.after(0, () -> call(onRead));
+        }
+
+        @Override
+        public void open() {
+            shut = false;
+        }
+
+        /** Whether callers can reach it. */
+        boolean listens() {
+            return alive() && !shut;
+        }
+
+        void whenShut(Runnable hangUp) {
+            hangUps.add(hangUp);
         }
 
         /** A node that does not know the space turns its callers away, as the server does. */
@@ -304,7 +339,7 @@ final class Cluster {
     @Nullable
     Gateway gatewayAt(String name) {
         Gateway gateway = gateways.get(name);
-        return gateway != null && gateway.alive() ? gateway : null;
+        return gateway != null && gateway.listens() ? gateway : null;
     }
 
     /** Starts a Java client. The options are made from the addresses of the first few gateways. */
@@ -330,7 +365,9 @@ final class Cluster {
 
     /** The gateways that must serve. */
     List<Gateway> servingGateways() {
-        return gateways().stream().filter(gateway -> !isUnlisted(gateway)).toList();
+        return gateways().stream()
+                .filter(gateway -> gateway.listens() && !isUnlisted(gateway))
+                .toList();
     }
 
     /** Whether the status of a large cluster points clients away from the gateway. */
@@ -341,7 +378,7 @@ final class Cluster {
     }
 
     Optional<Gateway> anyGateway() {
-        List<Gateway> alive = gateways();
+        List<Gateway> alive = gateways().stream().filter(Gateway::listens).toList();
         return alive.isEmpty() ? Optional.empty() : Optional.of(alive.get(random.nextInt(alive.size())));
     }
 

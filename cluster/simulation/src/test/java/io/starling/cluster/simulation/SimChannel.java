@@ -91,11 +91,12 @@ final class SimChannel extends ManagedChannel {
 
     private void toGateway(long bytes, Runnable task) {
         up.send(bytes, () -> {
-            if (gateway == null || !gateway.alive()) {
+            if (gateway == null || !gateway.listens()) {
                 gateway = cluster.gatewayAt(node.name());
                 thread = gateway == null ? null : gateway.portThread();
                 if (gateway != null) {
                     node.onReset(this::reset);
+                    gateway.whenShut(this::hangUp);
                 }
             }
             if (thread != null) {
@@ -110,6 +111,16 @@ final class SimChannel extends ManagedChannel {
                 node.onReset(this::reset);
             }
         });
+    }
+
+    private void hangUp() {
+        for (Call<?, ?> call : open) {
+            PortCalls.Call served = call.served;
+            if (served != null && call.servedOn != null) {
+                call.servedOn.execute(served::cancel);
+            }
+        }
+        reset();
     }
 
     private void reset() {

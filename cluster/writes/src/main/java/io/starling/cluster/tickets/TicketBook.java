@@ -241,6 +241,13 @@ public final class TicketBook {
         return pages.values().stream().anyMatch(page -> !page.open.isEmpty());
     }
 
+    /** Whether the leader would count all its tickets until they lapse, even if it waited for no further word. */
+    synchronized boolean outlastsSilence() {
+        dropLapsed(env.nanos());
+        Page unread = pages.get(Tickets.EVERY_SPACE);
+        return !hasAnyOpen() && (unread == null || unread.failed.isEmpty());
+    }
+
     /** Whether some ticket is open, or has rows that the sieve may yet find. */
     synchronized boolean hasAnyThatMayClose() {
         dropLapsed(env.nanos());

@@ -3,11 +3,13 @@ package io.starling.cluster.tickets;
 import io.starling.cluster.cuts.ClusterClock;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Silences;
+import io.starling.cluster.port.Door;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes a node's word. Two actors share it, so that the word still leaves if one is stuck. Any thread may call it. */
@@ -21,6 +23,8 @@ public final class Voice {
     private volatile Keeper keeper = (spaces, then) -> then.run();
     private volatile long heirOf;
     private volatile boolean closing;
+    private volatile Optional<Door> door = Optional.empty();
+    private volatile boolean shut;
     private volatile Intake intake;
     private volatile Runnable onCalled = () -> {};
     private volatile Runnable onAllFound = () -> {};
@@ -43,6 +47,23 @@ public final class Voice {
     public void attach(Intake next) {
         intake = next;
         next.whenCalled(() -> onCalled.run());
+    }
+
+    public void attach(Door next) {
+        door = Optional.of(next);
+    }
+
+    Optional<Door> door() {
+        return door;
+    }
+
+    /** Whether every write that has reached the port has had its ticket, and no other can come. A word under way ends first. */
+    synchronized void setShut(boolean next) {
+        shut = next;
+    }
+
+    boolean isShut() {
+        return shut;
     }
 
     /** Takes too the incarnation whose tickets the book has got from that keeper, or 0. */
@@ -77,7 +98,7 @@ public final class Voice {
 
     /** Whether the node has begun to close its port. */
     public boolean isClosing() {
-        return closing;
+        return closing || shut;
     }
 
     public Intake intake() {
@@ -91,6 +112,7 @@ public final class Voice {
                 .setNode(env.self().node())
                 .setIncarnation(env.incarnation())
                 .setHeirOf(heirOf)
+                .setLast(shut && book.outlastsSilence())
                 .setSaidNanos(now)
                 .setSaidTime(clock.micros(now))
                 .setAgeNanos(Math.max(0, now - handedNanos))

@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Freshness;
+import io.starling.cluster.port.Door;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.shards.Masks;
@@ -65,6 +66,11 @@ final class FailedWrites implements Tickets {
                                 });
             }
         };
+    }
+
+    @Override
+    public void attach(Door door) {
+        voice.attach(door);
     }
 
     @Override

@@ -307,7 +307,7 @@ public final class GatewayLink {
         return home.clock.getAsLong();
     }
 
-    private void end() {
+    void end() {
         if (channel != null && channel.isOpen()) {
             channel.close();
         }

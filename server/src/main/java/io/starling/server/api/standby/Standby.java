@@ -157,6 +157,16 @@ public final class Standby {
         return room.fullness() > 0;
     }
 
+    /** Blocks until its link to a gateway has ended, and the writes that it kept have their tickets. */
+    public void endLink() {
+        home.submit(() -> {
+                    if (link != null) {
+                        link.end();
+                    }
+                })
+                .awaitUninterruptibly();
+    }
+
     public long cluster() {
         return admin.cluster();
     }

@@ -19,12 +19,14 @@ public final class Flaps {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final Overload overload;
     private final Map<String, Stalls> stallsByNode = new HashMap<>();
     private boolean fewStall;
 
-    Flaps(Configuration configuration, Roll roll) {
+    Flaps(Configuration configuration, Roll roll, Overload overload) {
         this.configuration = configuration;
         this.roll = roll;
+        this.overload = overload;
     }
 
     public boolean includes(NodeRecord node) {
@@ -34,7 +36,7 @@ public final class Flaps {
 
     /** Takes each verdict that the member is silent. */
     void onSilent(NodeRecord member, long nowNanos) {
-        int begun = member.getHealth() == NodeRecord.Health.SILENT ? 0 : 1;
+        int begun = member.getHealth() == NodeRecord.Health.SILENT || overload.holds() ? 0 : 1;
         stallsByNode.merge(
                 Configuration.name(member),
                 new Stalls(begun, nowNanos),

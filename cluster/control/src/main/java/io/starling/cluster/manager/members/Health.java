@@ -11,6 +11,7 @@ import io.starling.cluster.wire.Peer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +35,9 @@ final class Health {
     final Links links;
     final Laggards laggards;
     final Flaps flaps;
+    final Overload overload;
+    final SlowLeaders slowLeaders;
+    final Withdrawals withdrawals;
 
     private final Configuration configuration;
     private final Roll roll;
@@ -47,6 +51,8 @@ final class Health {
     private long allowanceNanos;
     private long usualLateNanos;
     private boolean leaderIsLate;
+    /** The members that are overdue with their answers, but live, and are late together with many others. */
+    private Set<String> lateTogether = Set.of();
 
     /** Since when a node has been late, and by how much it was then. */
     private record Onset(long nanos, long lateNanos) {}
@@ -56,8 +62,11 @@ final class Health {
         this.roll = roll;
         this.leader = leader;
         links = new Links(configuration, leader);
-        laggards = new Laggards(configuration, nowNanos);
-        flaps = new Flaps(configuration, roll);
+        overload = new Overload(nowNanos);
+        laggards = new Laggards(configuration, overload);
+        flaps = new Flaps(configuration, roll, overload);
+        slowLeaders = new SlowLeaders(configuration, leader, nowNanos);
+        withdrawals = new Withdrawals(configuration, roll, overload, nowNanos);
         // A node that leading makes slow has always been judged by an earlier leader: itself.
         configuration.members().stream()
                 .filter(member -> member.getHealth() == NodeRecord.Health.SLOW || member.getRestNanos() > 0)
@@ -82,12 +91,43 @@ final class Health {
                 .sorted()
                 .toArray();
         usualLateNanos = late.length == 0 ? 0 : late[(late.length - 1) / 2];
+        overload.survey(news, leaderIsLate, nowNanos);
+        slowLeaders.survey(leadersDelay(news), nowNanos);
+        lateTogether = findLateTogether(news, nowNanos);
         noteShunned(answering, nowNanos);
         links.survey(answering, PATIENCE_NANOS, nowNanos);
         onsets.keySet().removeIf(peer -> !configuration.isMember(peer));
         rests.forgetOld(nowNanos);
         laggards.survey(news, nowNanos);
         flaps.survey(nowNanos);
+        withdrawals.survey(news, allowanceNanos, nowNanos);
+    }
+
+    private long leadersDelay(CutNews news) {
+        NodeRecord own = configuration.member(leader);
+        return own != null && (leaderIsLate || hasLateTimers(own, LATE_NANOS))
+                ? Math.max(news.getDelayNanos(), timersOf(own))
+                : 0;
+    }
+
+    /** A gateway that follows the cuts shows that it lives, and that its links work both ways. */
+    private Set<String> findLateTogether(CutNews news, long nowNanos) {
+        List<String> following = news.getFollowingList().stream()
+                .filter(node -> isOverdue(node, nowNanos))
+                .toList();
+        if (!overload.holds()) {
+            return following.size() > Laggards.mostAwayOf(configuration.gateways()) ? Set.copyOf(following) : Set.of();
+        }
+        Stream<String> heard = configuration.members().stream()
+                .filter(member -> roll.of(member)
+                        .filter(contact -> nowNanos - contact.heardNanos() < SILENT_NANOS)
+                        .isPresent())
+                .map(Configuration::name);
+        return Stream.concat(following.stream(), heard).collect(Collectors.toSet());
+    }
+
+    private boolean isOverdue(String node, long nowNanos) {
+        return roll.silentNanos(node, nowNanos) > SILENT_NANOS + allowanceNanos;
     }
 
     boolean isLost(NodeRecord member, long nowNanos) {
@@ -102,7 +142,7 @@ final class Health {
                 .isPresent();
         if (member.getHealth() == NodeRecord.Health.SILENT
                 ? !answering
-                : roll.silentNanos(peer.getNode(), nowNanos) > SILENT_NANOS + allowanceNanos) {
+                : isOverdue(peer.getNode(), nowNanos) && !lateTogether.contains(peer.getNode())) {
             onsets.remove(peer);
             flaps.onSilent(member, nowNanos);
             return NodeRecord.Health.SILENT;
@@ -120,9 +160,11 @@ final class Health {
     }
 
     private boolean isLate(NodeRecord member, long nowNanos) {
-        boolean isPlain = hasLateTimers(member, LATE_NANOS)
-                || (leaderIsLate && Configuration.name(member).equals(leader));
-        if (!isPlain && !(isSuspect(member) && hasLateTimers(member, SUSPECT_LATE_NANOS))) {
+        boolean leads = Configuration.name(member).equals(leader);
+        boolean isPlain = hasLateTimers(member, LATE_NANOS) || (leads && leaderIsLate);
+        boolean isExcused = member.getHealth() != NodeRecord.Health.SLOW
+                && (leads ? overload.excusesLeader() || slowLeaders.isLikeThoseBefore() : overload.holds());
+        if (isExcused || (!isPlain && !(isSuspect(member) && hasLateTimers(member, SUSPECT_LATE_NANOS)))) {
             onsets.remove(member.getPeer());
             return false;
         }

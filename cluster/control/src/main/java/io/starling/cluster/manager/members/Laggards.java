@@ -1,7 +1,5 @@
 package io.starling.cluster.manager.members;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
@@ -15,32 +13,21 @@ public final class Laggards {
     /** The others must have room for the clients, so only a gateway in so many may be away for any reason. One always may. */
     private static final int ONE_IN = 4;
 
-    /** Gateways catch up one after another when an overload has ended. */
-    private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
-
     private final Configuration configuration;
+    private final Overload overload;
     private final Rests rests = new Rests();
     private long surveyedNanos;
-    private long overloadedNanos;
 
-    Laggards(Configuration configuration, long nowNanos) {
+    Laggards(Configuration configuration, Overload overload) {
         this.configuration = configuration;
-        overloadedNanos = nowNanos - CATCH_UP_NANOS;
-    }
-
-    /** While the cluster is behind with its work, a gateway's clients would only start their queries again elsewhere. */
-    public void onOverload(long nowNanos) {
-        overloadedNanos = nowNanos;
+        this.overload = overload;
     }
 
     void survey(CutNews news, long nowNanos) {
         surveyedNanos = nowNanos;
         rests.forgetOld(nowNanos);
-        if (news.hasOverloadedNanos() && news.getOverloadedNanos() - overloadedNanos > 0) {
-            onOverload(news.getOverloadedNanos());
-        }
         for (NodeRecord node : configuration.membersAmong(news.getLaggingList())) {
-            if (isAway(node) || (hasRoom() && nowNanos - overloadedNanos >= CATCH_UP_NANOS)) {
+            if (isAway(node) || (hasRoom() && !overload.holds())) {
                 rests.impose(node.getPeer(), nowNanos);
             }
         }
@@ -56,8 +43,11 @@ public final class Laggards {
     }
 
     private boolean hasRoom() {
-        List<NodeRecord> gateways = configuration.gateways();
-        return gateways.stream().filter(this::isAway).count() < Math.max(1, gateways.size() / ONE_IN);
+        return configuration.gateways().stream().filter(this::isAway).count() < mostAwayOf(configuration.gateways());
+    }
+
+    static int mostAwayOf(List<NodeRecord> nodes) {
+        return Math.max(1, nodes.size() / ONE_IN);
     }
 
     private boolean isAway(NodeRecord node) {

@@ -65,6 +65,10 @@ public final class Membership {
         return health.laggards;
     }
 
+    public Overload overload() {
+        return health.overload;
+    }
+
     public Flaps flaps() {
         return health.flaps;
     }
@@ -395,6 +399,8 @@ public final class Membership {
         String name = Configuration.name(member);
         NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
         long restNanos = health.restNanos(member);
+        boolean withdrawn = health.withdrawals.includes(member);
+        long leadDelayNanos = health.slowLeaders.delayOf(member, now);
         boolean catchingUp =
                 member.getCatchingUp() && roll.of(member).map(this::isBehind).orElse(true);
         boolean leaving = drain != NodeRecord.Drain.NONE && (member.getLeaving() || leavers.contains(name));
@@ -404,8 +410,11 @@ public final class Membership {
                 || diskLost != member.getDiskLost()
                 || leaving != member.getLeaving()
                 || catchingUp != member.getCatchingUp()
+                || withdrawn != member.getWithdrawn()
+                || leadDelayNanos != member.getLeadDelayNanos()
                 || restNanos != member.getRestNanos()) {
-            LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");
+            String more = leaving ? ". It stops" : withdrawn ? ". It is to keep its port closed" : "";
+            LOG.info("{} is {}, and its drain is {}{}", name, now, drain, more);
             change.addAllDrainRequests(requestIds.getOrDefault(name, List.of()));
             change.addJoined(member.toBuilder()
                     .setDrain(drain)
@@ -415,6 +424,8 @@ public final class Membership {
                     .setDiskLost(diskLost)
                     .setCatchingUp(catchingUp)
                     .setCrowdedOut(leaving && isCrowdedOut(member))
+                    .setWithdrawn(withdrawn)
+                    .setLeadDelayNanos(leadDelayNanos)
                     .setRestNanos(restNanos));
         }
     }

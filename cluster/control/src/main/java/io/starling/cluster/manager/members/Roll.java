@@ -107,6 +107,12 @@ public final class Roll {
                 .isPresent();
     }
 
+    /** Whether the member has closed its port, and is to keep it so. */
+    public boolean isWithdrawn(NodeRecord member) {
+        return member.getWithdrawn()
+                && of(member).filter(contact -> contact.beat().getWithdrawn()).isPresent();
+    }
+
     /** The processes that have answered lately, members or not. */
     public List<Contact> answering(long nowNanos) {
         return contacts.values().stream()
@@ -165,7 +171,7 @@ public final class Roll {
             if (contact.lastingTripNanos() > LEAST_PERIOD_NANOS && nowNanos - contact.heardNanos() < Lease.TERM_NANOS) {
                 NodeRecord member = configuration.member(node);
                 if (!contact.node().getApi().isEmpty()
-                        && (member == null || member.getDuty() == NodeRecord.Duty.STANDBY)) {
+                        && (member == null || (member.getDuty() == NodeRecord.Duty.STANDBY && !isWithdrawn(member)))) {
                     slow.put(node, contact.lastingTripNanos());
                 }
             }

@@ -121,7 +121,7 @@ public final class Gateways {
     private List<NodeRecord> wanted(List<NodeRecord> able, Situation situation) {
         List<NodeRecord> fit = able.stream()
                 .filter(node -> Spread.isFit(node) && !node.getCatchingUp() && !laggards.rests(node))
-                .filter(node -> !isArriving(node))
+                .filter(node -> !isArriving(node) && !node.getWithdrawn())
                 .toList();
         List<NodeRecord> pinned =
                 fit.stream().filter(node -> node.getHosts() == 0).toList();
