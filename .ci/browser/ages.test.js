@@ -37,6 +37,13 @@ after(async () => {
 
 test('finds a vehicle whose last fix is old', () => shows(page, '#found', /^car at 2, 48/));
 
-test('shows the age of that fix', { todo: 'K147: it is expected to fail' }, async () => {
+test('shows the age of that fix', async () => {
   assert.match(await page.textContent('#found'), /\b6 ?h/);
+});
+
+test('shows it among the nearest too, until a report from the same place makes it current', async () => {
+  await page.mouse.click(800, 300);
+  await shows(page, '#nearest .age', /^6 h old$/);
+  await post('/v1/write', JSON.stringify({ op: 'update', id: 'car', seq: 2, lon: 2, lat: 48 }));
+  await until('the fix is current', async () => !/6 h/.test(await page.textContent('aside')));
 });

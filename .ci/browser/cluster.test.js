@@ -24,6 +24,21 @@ const write = (rows) =>
     return replies.match(/"applied"|"duplicate"/g)?.length === rows.length;
   });
 
+/** Stands in for the status until the pointer rests, since the node need not own the region that is there. */
+async function restOnRegionOf({ name }) {
+  const { page } = views[0];
+  await page.route('**/v1/status*', async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const region of json.regions ?? []) region.owner = name;
+    await route.fulfill({ json });
+  });
+  await until('the pointer names it', async () => {
+    await page.mouse.move(700, 200, { steps: 2 });
+    return (await page.textContent('#pointer')).includes(name);
+  });
+  await page.unrouteAll({ behavior: 'wait' });
+}
+
 const inBoth = (check) => Promise.all(views.map(({ page }) => check(page)));
 
 before(async () => {
@@ -68,6 +83,7 @@ test('filters by a tag with a space in it', async () => {
 
 test('keeps the count through the loss of the leader, and shows that node as down', async () => {
   await inBoth((page) => shows(page, '#nodes-note', /^3 of 3 up$/));
+  await restOnRegionOf(leader);
   leader.run.signal('SIGKILL');
   await inBoth((page) =>
     until('the leader is down', async () => {
@@ -77,6 +93,10 @@ test('keeps the count through the loss of the leader, and shows that node as dow
       return rows.includes('down') && note === '2 of 3 up';
     }),
   );
+});
+
+test('names no dead host under a pointer that rests', async () => {
+  await shows(views[0].page, '#pointer', new RegExp(`^(?![^]*${leader.name})[^]*Region`));
 });
 
 test('calls no node healthy while its own is frozen', async () => {
@@ -102,4 +122,5 @@ test('marks both dead nodes once the majority is lost', async () => {
     await page.locator('#nodes .trouble div span').allTextContents(),
     dead.map(({ name }) => name),
   );
+  assert.equal(await page.textContent('#nodes li:not(.trouble) small'), 'answers, without a majority');
 });

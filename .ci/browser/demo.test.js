@@ -77,6 +77,21 @@ test('outlives the node that served it, and restarts that node', async () => {
   await shows(page, '#nodes-note', /3 of 3 up/);
 });
 
+test('leaves a node dead after a double click on Kill', async () => {
+  const button = page.locator('#nodes button').first();
+  const posts = [];
+  page.on('request', (request) => /demo\/(kill|restart)/.test(request.url()) && posts.push(request.url()));
+  await button.click();
+  await button.getByText('Restart').waitFor();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await page.waitForResponse(`${ADDRESS}demo/`);
+  assert.deepEqual(posts, [`${ADDRESS}demo/kill/0`]);
+  await shows(page, '#nodes-note', /2 of 3 up/);
+  await button.click();
+  await shows(page, '#nodes-note', /3 of 3 up/);
+});
+
 test('keeps its Restart buttons through a reload without a majority', async () => {
   for (const button of [0, 1]) {
     await page.locator('#nodes button').nth(button).getByText('Kill').click();

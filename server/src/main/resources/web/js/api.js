@@ -46,7 +46,7 @@ export async function call(path, body, timeoutMs = TIMEOUT_MS) {
     });
     if (response.ok) return response;
     const { error } = await response.json();
-    if (!response.headers.has('www-authenticate')) throw new Error(error);
+    if (!response.headers.has('www-authenticate')) throw Object.assign(new Error(error), { status: response.status });
     if (token === sessionStorage.getItem('token')) await askForToken(token ? error : '');
   }
 }
@@ -59,7 +59,8 @@ export async function query(question) {
 export function watchSocket() {
   const token = sessionStorage.getItem('token');
   const base64url = (text) => btoa(text).replaceAll('+', '-').replaceAll('/', '_').replaceAll('=', '');
-  const address = inSpace('v1/watch').replace(/^http/, 'ws');
+  // Without its reports, a vehicle that stands still would seem to have fallen silent.
+  const address = inSpace('v1/watch?reports=true').replace(/^http/, 'ws');
   return new WebSocket(address, token ? ['starling', `bearer.${base64url(token)}`] : []);
 }
 

@@ -27,7 +27,10 @@ export async function startDemo(map) {
 
   const buttons = state.nodes.map((node, index) => {
     const button = element('button', '');
-    button.addEventListener('click', () => perform(button, state.nodes[index].running ? `kill/${index}` : 'restart'));
+    button.addEventListener('click', ({ detail }) => {
+      // By a double click's second half, the button means the opposite.
+      if (detail <= 1) perform(button, state.nodes[index].running ? `kill/${index}` : 'restart');
+    });
     rowOf(node.name).append(button);
     return button;
   });
@@ -42,7 +45,9 @@ export async function startDemo(map) {
     byId('verdict').classList.toggle('error', state.wrong > 0);
   }
 
-  byId('crowd').addEventListener('click', () => perform(byId('crowd'), state.stadium.called ? 'empty' : 'fill'));
+  byId('crowd').addEventListener('click', ({ detail }) => {
+    if (detail <= 1) perform(byId('crowd'), state.stadium.called ? 'empty' : 'fill');
+  });
   byId('demo').hidden = false;
   const stadium = L.latLng(state.stadium.lat, state.stadium.lon);
   const style = { color: '#8e9cb2', weight: 1, dashArray: '2 5', fill: false, interactive: false };

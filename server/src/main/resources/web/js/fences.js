@@ -10,6 +10,8 @@ const SHOWN_EVENTS = 6;
 const FLASH_MS = 700;
 const RELOAD_MS = 10_000;
 const STREAM_MS = 60_000;
+/** The page shows what is new, so it skips to the present once it has been so far behind for so long. */
+const [FAR_MICROS, PATIENCE_MS] = [5_000_000, 3000];
 const CALM = { fillOpacity: 0.08, weight: 1.5 };
 
 /** Gives a response's JSON Lines, as many at a time as have come. */
@@ -40,13 +42,16 @@ export class Fences {
   #shapes = new Map();
   #stored = 0;
   #loaded = { stored: 0, at: 0 };
+  #snapshot = 0;
+  /** How far the events of a channel have been read. */
+  #place = { channel: '', cursor: 'now' };
 
   constructor(map) {
     this.#map = map;
     Object.assign(map.createPane('fences').style, { zIndex: 395, pointerEvents: 'none' });
     this.#renderer = L.canvas({ pane: 'fences' });
     map.on('moveend', () => this.#draw());
-    byId('channel').addEventListener('change', () => byId('events').replaceChildren());
+    byId('channel').addEventListener('change', () => this.#turnToChannel());
     repeat(() =>
       this.#load().then(
         () => 500,
@@ -61,8 +66,9 @@ export class Fences {
     );
   }
 
-  /** Takes the number of fences from the status. */
-  expect(stored) {
+  /** Takes the number of fences and the snapshot from the status. */
+  expect(stored, snapshot) {
+    this.#snapshot = snapshot;
     this.#stored = stored;
     byId('fences').hidden = stored === 0;
   }
@@ -102,25 +108,53 @@ export class Fences {
     return shape.addTo(this.#map);
   }
 
-  /** The page shows only what is new, so it begins again at the present when it has fallen behind. */
+  #turnToChannel() {
+    if (this.#place.channel === byId('channel').value) return;
+    this.#place = { channel: byId('channel').value, cursor: 'now' };
+    byId('events').replaceChildren();
+  }
+
   async #follow() {
-    const channel = byId('channel').value;
-    if (!channel) return;
-    const path = `v1/events?${new URLSearchParams({ channel, after: 'now' })}`;
+    this.#turnToChannel();
+    const place = this.#place;
+    if (!place.channel) return;
+    try {
+      if (await this.#read(place)) return;
+    } catch (failure) {
+      // Only a cursor that the cluster refuses is of no use later.
+      if (place.cursor === 'now' || ![400, 410].includes(failure.status)) throw failure;
+    }
+    place.cursor = 'now';
+    if (place === this.#place) this.#list(element('li', 'gap', 'Some events may be missing here.'));
+  }
+
+  /** Returns false if it cannot keep up. */
+  async #read(place) {
+    const path = `v1/events?${new URLSearchParams({ channel: place.channel, after: place.cursor })}`;
+    let nearAt = performance.now();
     for await (const lines of linesOf(await call(path, undefined, STREAM_MS))) {
-      if (document.hidden || channel !== byId('channel').value) return;
+      this.#turnToChannel();
+      if (document.hidden || place !== this.#place) break;
+      const last = lines.findLast((line) => line.cursor);
+      if (!last) continue;
+      place.cursor = last.cursor;
       lines
         .filter((line) => line.event)
         .slice(-SHOWN_EVENTS)
         .forEach((event) => this.#show(event));
-      if (lines.some((line) => line.stale)) return;
+      if (this.#snapshot - (last.progress ?? last.snapshot) < FAR_MICROS) nearAt = performance.now();
+      else if (performance.now() - nearAt > PATIENCE_MS) return false;
     }
+    return true;
+  }
+
+  #list(item) {
+    byId('events').prepend(item);
+    byId('events').children[SHOWN_EVENTS]?.remove();
   }
 
   #show({ fence, id, event, time }) {
-    const list = byId('events');
-    list.prepend(element('li', '', `${new Date(time).toLocaleTimeString('en-GB')} ${id} ${event} ${fence}`));
-    list.children[SHOWN_EVENTS]?.remove();
+    this.#list(element('li', '', `${new Date(time).toLocaleTimeString('en-GB')} ${id} ${event} ${fence}`));
     const shape = this.#shapes.get(fence)?.setStyle({ fillOpacity: 0.4, weight: 3 });
     setTimeout(() => shape?.setStyle(CALM), FLASH_MS);
   }

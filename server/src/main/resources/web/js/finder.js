@@ -1,5 +1,5 @@
 // Finds an object by its id, and keeps it in view.
-import { byId, element, labelsOf, say } from './page.js';
+import { byId, detailsOf, element, say } from './page.js';
 
 const NAME = 'found';
 const LEAST_ZOOM = 14;
@@ -9,6 +9,8 @@ export class Finder {
   #stream;
   #pane;
   #marker;
+  /** The object that is shown, and when its result came. */
+  #found = null;
 
   constructor(map, stream) {
     this.#map = map;
@@ -26,6 +28,7 @@ export class Finder {
   clear() {
     this.#stream.unwatch(NAME);
     this.#marker.remove();
+    this.#found = null;
     say(byId('found'), '');
   }
 
@@ -33,6 +36,7 @@ export class Finder {
     const stale = !byId('found').hidden && this.#stream.isStale(NAME);
     for (const part of [this.#pane, byId('finder')]) part.classList.toggle('stale', stale);
     say(byId('finder-note'), stale ? 'stale' : '');
+    if (this.#found) say(byId('found'), describe(this.#found));
   }
 
   #find(id) {
@@ -45,7 +49,9 @@ export class Finder {
       if (object && !ids.includes(object.id)) return; // A late result for the id before.
       if (object) this.#show(object);
       else this.#marker.remove();
-      say(byId('found'), error ?? (object ? describe(object) : `${id} is not there now. It shows when it reports.`));
+      this.#found = object && { object, heardAt: performance.now() };
+      const absent = `${id} is not there now. It shows when it reports.`;
+      say(byId('found'), error ?? (object ? describe(this.#found) : absent));
     });
   }
 
@@ -62,4 +68,4 @@ export class Finder {
   }
 }
 
-const describe = (object) => `${object.id} at ${object.lon}, ${object.lat}\n${labelsOf(object)}`;
+const describe = ({ object, heardAt }) => `${object.id} at ${object.lon}, ${object.lat}\n${detailsOf(object, heardAt)}`;

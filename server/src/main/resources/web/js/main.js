@@ -9,7 +9,7 @@ import { FleetLayer, SPEED_CLASSES } from './fleet-layer.js';
 import { Fleet, WORLD } from './fleet.js';
 import { chartFreshness, SAMPLE_MS } from './freshness.js';
 import { heardNodes, showNodes, showNoNodes } from './nodes.js';
-import { ageOf, byId, count, element, labelsOf, plural, repeat, say, swatch } from './page.js';
+import { ageOf, byId, count, detailsOf, element, plural, repeat, say, swatch } from './page.js';
 import { Regions } from './regions.js';
 import { Rider } from './rider.js';
 import { showSpace } from './spaces.js';
@@ -20,6 +20,13 @@ const MARK_MS = 50;
 const STATUS_MS = 1000;
 /** A large cluster's status is costly. */
 const STATUS_MS_PER_NODE = 10;
+
+const CAUSES = {
+  write: (sender) => `a live write${sender ? ` from ${sender}` : ''} waits or has failed`,
+  source: (sender) => `${sender ? `the source ${sender}` : 'a source'} is behind`,
+  costly: () => 'a query has been set aside for lack of time or memory',
+  cutOff: () => 'the node is out of touch with most others',
+};
 
 const map = L.map('map', {
   center: [20, 0],
@@ -49,6 +56,8 @@ let started = false;
 let fitted = false;
 /** What the map showed at a press of "Show all" that got no answer. */
 let unansweredView = null;
+/** Where the pointer rests in the map's container, or null. */
+let pointer = null;
 
 function showLegend(peakPerKm2) {
   byId('speeds').hidden = peakPerKm2 !== null;
@@ -66,15 +75,23 @@ function showSample(sample) {
   );
 }
 
-function describePointer({ latlng, containerPoint }) {
-  const object = fleetLayer.objectAt(containerPoint);
+/** What lies under it changes while it rests. */
+function describePointer() {
+  if (!pointer) return say(byId('pointer'), '');
+  const object = fleetLayer.objectAt(pointer);
+  const known = regions.pane.classList.contains('stale') ? [] : regions.at(map.containerPointToLatLng(pointer));
   const loadOf = (region) => `${plural(region.objects, 'object')}, ${plural(region.queries, 'query', 'queries')}`;
   const scope = byId('space').parentElement.hidden ? '' : ', for all spaces';
   const lines = [
-    object && `${object.id}  ${labelsOf(object)}`,
-    ...regions.at(latlng).map((region) => `Region ${region.id} on ${region.owner}${scope}: ${loadOf(region)}`),
+    object && `${object.id}  ${detailsOf(object, fleet.sample.askedAt)}`,
+    ...known.map((region) => `Region ${region.id} on ${region.owner}${scope}: ${loadOf(region)}`),
   ];
   say(byId('pointer'), lines.filter(Boolean).join('\n'));
+}
+
+function pointAt(point) {
+  pointer = point;
+  describePointer();
 }
 
 function fit(bounds) {
@@ -101,7 +118,7 @@ async function pollStatus() {
     showNodes(status, regions.serving);
     const space = showSpace(status);
     regions.countOnly(space?.use.ids ?? Infinity, status.oneSpace);
-    fences.expect(space?.use.fences ?? status.fences?.fences ?? 0);
+    fences.expect(space?.use.fences ?? status.fences?.fences ?? 0, status.snapshot);
     markStatus(false);
     // Whoever has moved the map since no longer waits for that.
     if (unansweredView?.equals(map.getBounds())) showAll();
@@ -128,9 +145,7 @@ function choose(place) {
 
 /** For the keyboard, the map's centre is the pointer. */
 function describeCentre() {
-  if (byId('map').matches(':focus-visible')) {
-    describePointer({ latlng: map.getCenter(), containerPoint: map.getSize().divideBy(2) });
-  }
+  if (byId('map').matches(':focus-visible')) pointAt(map.getSize().divideBy(2));
 }
 
 function markStatus(stale, refusal) {
@@ -138,23 +153,30 @@ function markStatus(stale, refusal) {
   if (stale) showNoNodes(refusal);
 }
 
+/** A late write makes only the results near it stale, and the page is live only if all that it draws is. */
+const isAnyStale = () => stream.hasStale() || fleet.sample.stale;
+
 function markStale() {
-  const stale = stream.isStale();
-  const state = stream.failure ? 'reconnecting' : stale ? 'stale' : 'live';
+  const state = stream.failure ? 'reconnecting' : isAnyStale() ? 'stale' : 'live';
   document.body.dataset.state = state;
   say(byId('state'), state);
   say(byId('notice'), noticeFor(state));
-  fleetLayer.pane.classList.toggle('stale', stale || fleet.sample.stale);
+  fleetLayer.pane.classList.toggle('stale', stream.isStale() || fleet.sample.stale);
   say(byId('sample-age'), ageOf(fleet.sample.askedAt));
   showAgeOfTotal();
   rider.markStale();
   area.markStale();
   finder.markStale();
+  describePointer();
 }
 
 function noticeFor(state) {
   if (state === 'reconnecting') return `Reconnecting: ${stream.failure}`;
-  if (state === 'stale') return 'Stale: what you see may be over 500 ms behind';
+  if (state === 'stale') {
+    const because = stream.staleBecause ?? fleet.sample.staleBecause;
+    const reason = CAUSES[because?.cause]?.(because.sender);
+    return `Stale: what you see may be over 500 ms behind${reason ? `, since ${reason}` : ''}`;
+  }
   if (area.isDrawing) return 'Click each corner, then the first again. Esc cancels.';
   return started && !fitted ? 'No objects yet. They appear here when you post to /v1/write.' : '';
 }
@@ -167,8 +189,8 @@ byId('map').addEventListener('keydown', ({ key, target }) => {
 });
 map.on('moveend', describeCentre);
 // A tap counts as a move too, and on a phone the description would hide what was tapped.
-map.on('mousemove', (move) => matchMedia('(hover: hover)').matches && describePointer(move));
-map.on('mouseout', () => say(byId('pointer'), ''));
+map.on('mousemove', (move) => matchMedia('(hover: hover)').matches && pointAt(move.containerPoint));
+map.on('mouseout', () => pointAt(null));
 byId('fit').addEventListener('click', showAll);
 byId('clear').addEventListener('click', () => [rider, area, finder].forEach((each) => each.clear()));
 
@@ -176,4 +198,4 @@ stream.start();
 repeat(pollStatus);
 startDemo(map);
 setInterval(markStale, MARK_MS);
-setInterval(() => document.hidden || chartFreshness(stream.takeDelayMs(), stream.isStale()), SAMPLE_MS);
+setInterval(() => document.hidden || chartFreshness(stream.takeDelayMs(), isAnyStale()), SAMPLE_MS);

@@ -69,13 +69,16 @@ export function listNodes() {
 /** Without a status, all that is known of any node is in the last refusal, which names those that the cluster waits for. */
 export function showNoNodes(refusal = lastRefusal) {
   lastRefusal = refusal;
-  const awaited = /It waits for (.*?)(?:, which|\.(?: |$))/.exec(refusal)?.[1].split(/,? /) ?? [];
+  const named = (pattern) => pattern.exec(refusal)?.[1].split(/,? /) ?? [];
+  const awaited = named(/It waits for (.*?)(?:, which|\.(?: |$))/);
+  const heard = [...named(/^(\S+) (?:cannot reach a leader|leads, but)/), ...named(/The voters are (.*?)\.(?: |$)/)];
+  const stateOf = (name) => (heard.includes(name) ? 'answers, without a majority' : 'unknown without a majority');
   byId('nodes-note').textContent = 'no status';
   for (const entry of known.values()) {
     entry.trouble = awaited.includes(entry.name) ? 'no answer' : '';
     entry.row.classList.toggle('trouble', entry.trouble !== '');
     entry.title.textContent = entry.name;
-    entry.detail.textContent = entry.trouble || 'no status';
+    entry.detail.textContent = entry.trouble || (heard.length > 0 ? stateOf(entry.name) : 'no status');
   }
   listNodes();
   byId('problems').replaceChildren(...(refusal ? [element('li', '', refusal)] : []));

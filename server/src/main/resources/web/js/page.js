@@ -29,6 +29,29 @@ export const plural = (number, one, many = `${one}s`) => `${count(number)} ${num
 /** For what the page asks for now and then, and does not watch. The time is that of `performance.now()`. */
 export const ageOf = (askedAt) => (askedAt === undefined ? '' : `${count((performance.now() - askedAt) / 1000)} s ago`);
 
+/** A fix that is younger counts as current. */
+const OLD_FIX_MS = 10_000;
+const TIME_UNITS = [
+  ['d', 86_400_000],
+  ['h', 3_600_000],
+  ['min', 60_000],
+  ['s', 1000],
+];
+
+/** How old an object's fix is by now, such as "6 h", or '' if it is current. Takes when its result came. */
+export function oldFixOf(object, heardAt) {
+  const ms = object.ageMs + performance.now() - heardAt;
+  if (ms < OLD_FIX_MS) return '';
+  const [unit, unitMs] = TIME_UNITS.find(([, each]) => ms >= each);
+  return `${count(Math.floor(ms / unitMs))} ${unit}`;
+}
+
+/** Its tags and marks, and the age of a fix that is old. */
+export function detailsOf(object, heardAt) {
+  const age = oldFixOf(object, heardAt);
+  return [labelsOf(object), age && `last fix ${age} ago`].filter(Boolean).join('\n');
+}
+
 export const labelsOf = (object) => [...object.tags, ...(object.marks ?? [])].join(' ');
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

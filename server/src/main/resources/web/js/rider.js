@@ -1,6 +1,6 @@
 // A rider on the map, and the five objects nearest to it.
 import { clamp } from './fleet.js';
-import { byId, count, element, labelsOf, say } from './page.js';
+import { byId, count, element, labelsOf, oldFixOf, say } from './page.js';
 
 const NAME = 'rider';
 const BADGE_ROOM_PIXELS = 18;
@@ -17,6 +17,7 @@ export class Rider {
   #pane;
   #result = L.layerGroup();
   #nearest = [];
+  #heardAt = 0;
 
   constructor(map, stream, fleetLayer) {
     this.#map = map;
@@ -48,6 +49,7 @@ export class Rider {
     const stale = this.#map.hasLayer(this.#marker) && this.#stream.isStale(NAME);
     for (const part of [this.#pane, byId('rider')]) part.classList.toggle('stale', stale);
     say(byId('rider-note'), stale ? 'stale' : '');
+    this.#showAges();
   }
 
   #ask() {
@@ -64,6 +66,7 @@ export class Rider {
 
   #show(nearest, hint) {
     this.#nearest = nearest;
+    this.#heardAt = performance.now();
     say(byId('rider-hint'), hint);
     const rows = nearest.map((object, index) =>
       element(
@@ -72,13 +75,24 @@ export class Rider {
         element('span', 'rank', index + 1),
         element('span', 'id', object.id),
         element('span', 'tags', labelsOf(object)),
+        element('span', 'age'),
         element('span', 'meters', distance(object.meters)),
       ),
     );
     byId('nearest').replaceChildren(...rows);
+    this.#showAges();
     this.#fleetLayer.hidden = new Set(nearest.map((object) => object.id));
     this.#fleetLayer.redraw();
     this.#draw();
+  }
+
+  #showAges() {
+    byId('nearest')
+      .querySelectorAll('.age')
+      .forEach((cell, index) => {
+        const age = oldFixOf(this.#nearest[index], this.#heardAt);
+        say(cell, age && `${age} old`);
+      });
   }
 
   #draw() {

@@ -51,6 +51,16 @@ export class Stream {
     return progress.except.includes(name) || held.stale === true || now - (held.unanswered[0]?.at ?? now) > STALE_MS;
   }
 
+  /** Whether the stream or any of its queries is. */
+  hasStale() {
+    return this.isStale() || [...this.#queries.keys()].some((name) => this.isStale(name));
+  }
+
+  /** What the node has last given as the cause, if anything. */
+  get staleBecause() {
+    return this.#link?.progress?.staleBecause;
+  }
+
   /** The longest that a ping has waited since the last call, or null if none has. */
   takeDelayMs() {
     const slowest = this.#slowestMs;
