@@ -586,10 +586,17 @@ paths:
   /settledz:
     get:
       operationId: settled
-      summary: As /readyz, but after a start also 503 until this node has caught up and no repair is under way.
+      summary: As /readyz, but also 503 until this node has caught up, and whenever no node should be stopped.
+      parameters:
+        - name: once
+          in: query
+          description: >-
+            For a readiness probe. It waits only for the repair after this node's start, and then no longer fails with
+            other nodes. The default is true if User-Agent begins with kube-probe/.
+          schema: {type: boolean}
       security: []
       responses:
-        "200": {description: The next node may be restarted.}
+        "200": {description: 'Without once, any one node may be stopped.'}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
@@ -652,6 +659,7 @@ components:
               leader: {type: string}
               snapshot: {$ref: "#/components/schemas/Snapshot"}
               problems: {type: array, items: {type: string}}
+              stopObstacle: {type: string, description: Why no node should be stopped now. Empty if any one may.}
               level: {type: integer, description: The level in use. Each node has a release and a newestLevel.}
               clockGapMicros:
                 type: integer
@@ -708,7 +716,7 @@ components:
     Name: {type: string, minLength: 1, maxLength: 256}
     Tag: {type: string, minLength: 1, maxLength: 128}
     Tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Tag"}}
-    FilterTags: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/Tag"}}
+    FilterTags: {description: "An empty list sets no condition, so an empty any matches every object.", type: array, maxItems: 256, items: {$ref: "#/components/schemas/Tag"}}
     FieldName: {type: string, minLength: 1, maxLength: 64}
     Count: {type: integer, format: int64, minimum: 0}
     Snapshot: {type: integer, format: int64, description: Microseconds since 1970.}
@@ -884,7 +892,7 @@ components:
             maxMeters: {type: number, minimum: 0}
             road:
               type: object
-              description: Ranks by the cheapest way to the place. Not for a watch, nor with maxMeters or aheadSeconds.
+              description: Ranks by the cheapest way to the place. Not with maxMeters, aheadSeconds or of.
               required: [map, max]
               additionalProperties: false
               properties:

@@ -18,7 +18,8 @@ def say(event: str, ride: str, **facts: object) -> None:
 
 
 async def claim_nearest(starling: Starling, ride: str) -> str:
-    with starling.watch({"nearest": {"lon": -73.9855, "lat": 40.758, "k": 5}, "filter": FREE}) as nearby:
+    with starling.watch({"nearest": {"lon": -73.9855, "lat": 40.758, "k": 5, "maxMeters": 5000},
+                         "filter": FREE}) as nearby:
         async for result in nearby:
             for car in [] if result.stale else result.objects:
                 # Other riders see the same car. Only the claim settles who gets it.

@@ -14,7 +14,7 @@ function say(event: string, ride: string, facts: object = {}): void {
 }
 
 async function claimNearest(ride: string): Promise<string> {
-  const nearby = starling.watch({ nearest: { lon: -73.9855, lat: 40.758, k: 5 }, filter: FREE });
+  const nearby = starling.watch({ nearest: { lon: -73.9855, lat: 40.758, k: 5, maxMeters: 5000 }, filter: FREE });
   for await (const { stale, objects } of nearby) {
     for (const car of stale ? [] : objects) {
       // Other riders see the same car. Only the claim settles who gets it.

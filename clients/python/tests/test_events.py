@@ -6,7 +6,7 @@ from unittest import mock
 
 import aiohttp
 from aiohttp import test_utils, web
-from starling_client import Starling
+from starling_client import Starling, StarlingError
 
 
 class EventsTest(unittest.IsolatedAsyncioTestCase):
@@ -59,6 +59,37 @@ class EventsTest(unittest.IsolatedAsyncioTestCase):
             reading = asyncio.create_task(read())
             await asyncio.wait([reading])
         self.assertTrue(reading.cancelled())
+
+    async def test_a_client_that_has_never_found_its_cluster_raises_and_suggests_tls(self):
+        async def hang_up(reader, writer):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.close()
+
+        server = await self.enterAsyncContext(await asyncio.start_server(hang_up, "127.0.0.1", 0))
+        address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        starling = await self.enterAsyncContext(Starling(address, patience=60, retry_for=0))
+        with self.assertRaisesRegex(StarlingError, "https://"):
+            await asyncio.wait_for(anext(aiter(starling.events("tolls"))), 30)
+
+    async def test_a_lasting_outage_is_logged_once_and_outlasted(self):
+        async def events(request):
+            asked.append(request)
+            if len(asked) < 4:
+                return web.Response(status=503, text="no majority")
+            return web.Response(text='{"cursor":"c","event":"enter"}\n')
+
+        asked, app = [], web.Application()
+        app.add_routes([web.get("/v1/events", events)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=60, retry_for=0))
+        with self.assertLogs("starling_client") as logged:
+            async with contextlib.aclosing(aiter(starling.events("tolls"))) as reader:
+                self.assertEqual((await anext(reader))["event"], "enter")
+        self.assertEqual(["503 no majority" in line for line in logged.output], [True])
+
+    async def test_a_path_in_place_of_a_tls_context_is_refused_at_once(self):
+        with self.assertRaisesRegex(TypeError, "SSLContext"):
+            Starling("127.0.0.1:1", tls="ca.crt")
 
     async def test_a_change_of_fences_is_stamped(self):
         async def fences(request):

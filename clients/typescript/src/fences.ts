@@ -96,13 +96,18 @@ export function parseLines<Value>(text: string): Value[] {
     .map(parse<Value>);
 }
 
-/** A channel's events, each once and in order. After a failure it goes on from its cursor, at any node. */
+/**
+ * A channel's events, each once and in order. After a failure it goes on from its cursor, at any node.
+ * A failure that outlasts `retryForMs` gives a warning. It is thrown if the client has never found its cluster.
+ */
 export class Events implements AsyncIterable<FenceEvent> {
   /** All events up to this snapshot have been given. */
   progress = 0;
   readonly #nodes: Nodes;
   readonly #openedMs = performance.now();
   #isClosed = false;
+  /** When the present failure will have lasted. */
+  #tellAt: number | undefined;
 
   /** @param cursor the place after the last event that was given. It also moves while there are none */
   constructor(
@@ -125,10 +130,19 @@ export class Events implements AsyncIterable<FenceEvent> {
         yield* this.#read();
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
+        this.#onFailure(failure);
         pauseMs = this.cursor === before ? Math.min(2 * pauseMs, LONGEST_PAUSE_MS) : PAUSE_MS;
         await sleep(Math.random() * pauseMs);
       }
     }
+  }
+
+  #onFailure(failure: Unanswered): void {
+    this.#tellAt ??= performance.now() + this.#nodes.retryForMs;
+    if (performance.now() < this.#tellAt) return;
+    if (!this.#nodes.route.hasStarted) throw new StarlingError(failure.message);
+    this.#tellAt = Infinity;
+    process.emitWarning(`The events of ${this.channel} do not come, and their reader keeps trying: ${failure.message}`);
   }
 
   async *#read(): AsyncGenerator<FenceEvent> {
@@ -150,6 +164,7 @@ export class Events implements AsyncIterable<FenceEvent> {
         rest += text;
         if (!'{"cursor"'.startsWith(rest.slice(0, 9)) || repeats > MOST_REPEATS) throw new Unanswered(message);
         this.#nodes.onServed();
+        this.#tellAt = undefined;
         for (const line of parseLines<Line>(rest)) {
           if (this.#isClosed) return;
           repeats = line.cursor === this.cursor ? repeats + 1 : 0;

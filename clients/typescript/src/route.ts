@@ -58,6 +58,11 @@ export class Route {
     return { ...this.#credentials, ...this.identity.headers };
   }
 
+  /** Whether it has ever found its cluster. */
+  get hasStarted(): boolean {
+    return this.#hasStarted;
+  }
+
   /** Where the next request goes. */
   async visit(): Promise<Visit> {
     if (!this.#hasStarted || this.identity.conflict) await this.#beginSurvey();
@@ -152,10 +157,18 @@ export class Route {
       return reply;
     } catch (failure) {
       // A closed or silent port, such as a name's IPv6 one, must not hide what is wrong at the address that is open.
-      if (!this.#failure || !(failure instanceof Unsent || signal.aborted)) this.#failure = (failure as Error).message;
+      if (!this.#failure || !(failure instanceof Unsent || signal.aborted)) {
+        this.#failure = (failure as Error).message + adviceFor(address, failure as Error);
+      }
       return undefined;
     } finally {
       visit.finish();
     }
   }
+}
+
+function adviceFor(address: Address, failure: Error): string {
+  if ((failure.cause as NodeJS.ErrnoException | undefined)?.code !== 'ECONNRESET') return '';
+  const useTls = address.url.startsWith('http:') ? ', and call it with https:// if it uses TLS' : '';
+  return `. Check that this is its port for clients${useTls}.`;
 }

@@ -1,6 +1,7 @@
 """Stored fences, and the streams of their events."""
 import asyncio
 import json
+import logging
 import math
 import random
 import time
@@ -19,6 +20,8 @@ BYTES_IN_A_REQUEST = 256 << 10
 MOST_REPEATS = 40
 # The pace of the cluster's time while it catches up with the voters' clocks.
 FASTEST_CLOCK = 1.05
+
+log = logging.getLogger(__package__)
 
 
 class FenceOp(TypedDict, total=False):
@@ -100,7 +103,10 @@ async def _attempt(nodes: Nodes, lines: list[str], attempt: Attempt) -> list[Fen
 
 
 class Events:
-    """A channel's events, each once and in order. After a failure it goes on from its cursor, at any node."""
+    """A channel's events, each once and in order. After a failure it goes on from its cursor, at any node.
+
+    A failure that outlasts `retry_for` is logged. It is raised if the client has never found its cluster.
+    """
 
     def __init__(self, nodes: Nodes, channel: str, after: str | None) -> None:
         self.cursor = after
@@ -113,24 +119,35 @@ class Events:
 
     async def __aiter__(self) -> AsyncGenerator[Event, None]:
         pause = PAUSE_SECONDS
+        tell_at: float | None = None
         while True:
             parts, repeats = self._read(), 0
             try:
                 async for part in parts:
                     for line in part:
                         repeats = repeats + 1 if line["cursor"] == self.cursor else 0
-                        self.cursor, pause = line["cursor"], PAUSE_SECONDS
+                        self.cursor, pause, tell_at = line["cursor"], PAUSE_SECONDS, None
                         if "event" in line:
                             yield line
                         else:
                             self.progress = line["progress"]
                     if repeats > MOST_REPEATS:
                         await parts.athrow(TimeoutError())
-            except Unanswered:
+            except Unanswered as failure:
+                if tell_at is None:
+                    tell_at = time.monotonic() + self._nodes.retry_for
+                if time.monotonic() >= tell_at:
+                    tell_at = math.inf
+                    self._tell(failure)
                 await asyncio.sleep(random.uniform(0, pause))
                 pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
             finally:
                 await parts.aclose()
+
+    def _tell(self, failure: Unanswered) -> None:
+        if not self._nodes.route.has_started:
+            raise StarlingError(str(failure)) from failure
+        log.warning("The events of %s do not come, and their reader keeps trying: %s", self._channel, failure)
 
     async def _read(self) -> AsyncGenerator[list[Any], None]:
         """Gives the lines of one connection, and then raises. The caller's own time is no node's silence."""
@@ -160,10 +177,11 @@ class Events:
                         yield json.loads(b"[" + whole.replace(b"\n", b",") + b"]")
             if self._nodes.is_final(visit.address, reply.status, reply.headers):
                 raise StarlingError(f"{visit.address}: {reply.status} {rest.decode(errors='replace').strip()}")
-        except (aiohttp.ClientError, OSError):
-            pass
+            cause = "the stream has ended" if reply.status == 200 else f"{reply.status} {rest.decode(errors='replace')}"
+        except (aiohttp.ClientError, OSError) as failure:
+            cause = str(failure) or "no answer"
         self._nodes.leave(visit)
-        raise Unanswered(f"{visit.address}: the stream has ended")
+        raise Unanswered(f"{visit.address}: {cause.strip()}")
 
     async def _next_part(self, reply: aiohttp.ClientResponse) -> bytes:
         """On Python 3.11, `asyncio.wait_for` swallows a cancellation that meets arriving data."""

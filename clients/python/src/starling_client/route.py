@@ -1,5 +1,6 @@
 """Which address the client is at, and when it goes to the next."""
 import asyncio
+import errno
 import math
 import random
 import re
@@ -25,6 +26,13 @@ LOOKUP_SECONDS = 0.05
 SPARED_SECONDS = 10.0
 
 
+def _advice(address: Address, failure: Exception) -> str:
+    if not isinstance(failure, aiohttp.ServerDisconnectedError) and getattr(failure, "errno", 0) != errno.ECONNRESET:
+        return ""
+    use_tls = ", and call it with https:// if it uses TLS" if address.url.startswith("http:") else ""
+    return f". Check that this is its port for clients{use_tls}."
+
+
 class Route:
     """Asks all addresses for their cluster at the start. Then it keeps to one until that fails."""
 
@@ -32,6 +40,8 @@ class Route:
                  patience: float, space: str | None = None, name: str | None = None) -> None:
         if not servers:
             raise ValueError("Give at least one server, as HOST:PORT or a URL.")
+        if not isinstance(tls, ssl.SSLContext | bool | None):
+            raise TypeError("`tls` is an SSLContext, such as ssl.create_default_context(cafile='ca.crt').")
         scheme = "https" if tls else "http"
         self.addresses = Addresses(
             [each.rstrip("/") if "://" in each else f"{scheme}://{each}" for each in map(str.strip, servers)])
@@ -57,6 +67,11 @@ class Route:
         self._failure = ""
         self._closed = False
         self._spared_until: dict[Address, float] = {}
+
+    @property
+    def has_started(self) -> bool:
+        """Whether it has ever found its cluster."""
+        return self._has_started
 
     async def visit(self) -> Visit:
         """Where the next request goes. Take its session before any other wait."""
@@ -172,7 +187,7 @@ class Route:
         except (aiohttp.ClientError, OSError) as failure:
             # A closed port, such as a name's IPv6 one, must not hide what is wrong at the address that is open.
             if not self._failure or isinstance(failure, aiohttp.ClientSSLError):
-                self._failure = f"{address}: {failure}"
+                self._failure = f"{address}: {failure}{_advice(address, failure)}"
             return None
         finally:
             self._finish(visit)

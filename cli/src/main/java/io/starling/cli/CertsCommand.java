@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
             "Run again, it keeps the authority and the tokens, and adds or renews the given nodes."
         })
 final class CertsCommand implements Callable<Integer> {
-    private static final List<String> ROLES = List.of("read", "write", "admin");
+    private static final String MONITOR = "monitor";
+    private static final List<String> ROLES = List.of("read", "write", "admin", MONITOR);
 
     @Option(names = "--dir", paramLabel = "DIR", defaultValue = "certs", description = "Default: ${DEFAULT-VALUE}.")
     Path folder = Path.of("");
@@ -53,10 +54,15 @@ final class CertsCommand implements Callable<Integer> {
         var asMade = new StringBuilder();
         var asGranted = new StringBuilder();
         List<String> changed = new ArrayList<>();
+        List<String> inTokenFiles = new ArrayList<>();
         for (String role : ROLES) {
             Path file = folder.resolve(role + ".token");
             boolean isNew = !Files.exists(file);
+            if (isNew && role.equals(MONITOR) && !earlier.isEmpty()) {
+                continue; // Only the added node would know it.
+            }
             String token = tokenOf(role);
+            inTokenFiles.add(token);
             var older = new OlderFiles(file, token);
             if (isNew) {
                 older.note(earlier);
@@ -69,6 +75,9 @@ final class CertsCommand implements Callable<Integer> {
             if (!granted.equals(made)) {
                 changed.add(role + ".token");
             }
+        }
+        for (String added : TokenLines.mentionedIn(earlier)) {
+            asGranted.append(inTokenFiles.contains(added) ? "" : TokenLines.grantedByAll(added, earlier));
         }
         for (List<String> hosts : hostsByNode) {
             Path own = folderOf(hosts);

@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import io.starling.model.Printable;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -70,17 +71,7 @@ final class LogLines extends Formatter implements Filter {
         return logger.startsWith("io.grpc.") || logger.startsWith("io.netty.");
     }
 
-    /** Line ends, a terminal's escapes, and the characters that reorder text. */
     private static String escaped(String text) {
-        var line = new StringBuilder();
-        for (int i = 0; i < text.length(); i++) {
-            char next = text.charAt(i);
-            switch (Character.getType(next)) {
-                case Character.CONTROL, Character.FORMAT, Character.LINE_SEPARATOR, Character.PARAGRAPH_SEPARATOR ->
-                    line.append(next == '\n' ? "\\n" : next == '\t' ? " " : "\\u%04x".formatted((int) next));
-                default -> line.append(next);
-            }
-        }
-        return line.toString();
+        return Printable.text(text.replace("\n", "\\n").replace('\t', ' '));
     }
 }

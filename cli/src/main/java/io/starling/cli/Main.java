@@ -25,6 +25,7 @@ import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
 import io.starling.cli.remote.WatchesCommand;
 import io.starling.model.BadInput;
+import io.starling.model.Printable;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -66,6 +67,8 @@ public final class Main {
         if (args.length > 0 && List.of("ingest", "forward").contains(args[0])) {
             Logs.neverBlock();
         }
+        System.setOut(new PrintableStream(System.out));
+        System.setErr(new PrintableStream(System.err));
         // Reading every command's options would be a large part of a node's start.
         boolean node = args.length > 0 && args[0].equals("node");
         System.exit(parser(node ? List.of(NodeCommand.class) : commands()).execute(args));
@@ -118,7 +121,7 @@ public final class Main {
         Exception cause = failure instanceof CompletionException && failure.getCause() instanceof Exception inner
                 ? inner
                 : failure;
-        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + describe(cause));
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + Printable.lines(describe(cause)));
         if (System.getenv("STARLING_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }

@@ -41,7 +41,29 @@ class CertsCommandTest {
 
         certs("c");
 
-        assertThat(Files.readAllLines(folder.resolve("c/tokens"))).hasSize(2).isEqualTo(left);
+        assertThat(Files.readAllLines(folder.resolve("c/tokens"))).hasSize(3).isEqualTo(left);
+    }
+
+    @Test
+    void aNewFolderHasATokenForMonitoring() throws Exception {
+        certs("a");
+
+        assertThat(folder.resolve("a/tokens"))
+                .content()
+                .contains("monitor " + Files.readString(folder.resolve("monitor.token")));
+    }
+
+    @Test
+    void anAddedNodeGetsTheTokensThatAnOperatorHasAddedToAllOthers() throws Exception {
+        certs("a", "b");
+        Files.delete(folder.resolve("monitor.token"));
+        String everywhere = "monitor prometheus-0123456789\nread north-0123456789ab space=north\n";
+        Files.writeString(folder.resolve("a/tokens"), everywhere + "admin revoked-at-b-0123456789\n");
+        Files.writeString(folder.resolve("b/tokens"), everywhere + "# admin revoked-at-b-0123456789\n");
+
+        certs("c");
+
+        assertThat(folder.resolve("c/tokens")).hasContent(everywhere);
     }
 
     @Test

@@ -38,6 +38,10 @@ public final class EventStream implements AutoCloseable {
     private static final int FRAMES_AHEAD = 4;
     private static final long PATIENCE_NANOS = 1_000 * Loop.MILLI;
     private static final int MOST_DOUBLINGS = 3;
+
+    /** More than a failover takes. */
+    private static final int FAILURES_TO_TELL = 6;
+
     private static final String SINCE = "since-";
 
     /** The pace of the cluster's time while it catches up with the voters' clocks. */
@@ -103,6 +107,12 @@ public final class EventStream implements AutoCloseable {
                 throw lasting;
             } else if (!closed && (news != null || attempt.stillNanos >= patienceNanos)) {
                 attempt.cancel();
+                if (failures == FAILURES_TO_TELL) {
+                    Loop.LOG.log(
+                            System.Logger.Level.WARNING,
+                            "The events of " + channel + " do not come, and their reader keeps trying: "
+                                    + attempt.trouble);
+                }
                 TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
                 attempt = new Attempt();
             }
@@ -136,6 +146,8 @@ public final class EventStream implements AutoCloseable {
         /** For how long the reader has had nothing to read, since the cursor last moved or part of a frame came. */
         long stillNanos;
 
+        volatile String trouble = "No gateway has made progress";
+
         private @Nullable Timed last;
         private boolean foundNothing;
         private long lookedNanos;
@@ -147,14 +159,13 @@ public final class EventStream implements AutoCloseable {
         private volatile boolean cancelled;
 
         Attempt() {
-            calls.withGateway(
-                    tried,
-                    this::start,
-                    none -> news.add(
-                            Calls.isWorthRetrying(none.code().toStatus())
-                                            || none.code() == Status.Code.DEADLINE_EXCEEDED
-                                    ? Status.UNAVAILABLE
-                                    : none));
+            calls.withGateway(tried, this::start, none -> {
+                trouble = String.valueOf(none.getMessage());
+                news.add(
+                        Calls.isWorthRetrying(none.code().toStatus()) || none.code() == Status.Code.DEADLINE_EXCEEDED
+                                ? Status.UNAVAILABLE
+                                : none);
+            });
         }
 
         /** The caller's own time counts only after a look that has found nothing. */
@@ -217,6 +228,7 @@ public final class EventStream implements AutoCloseable {
         @Override
         public void onClose(Status status, Metadata trailers) {
             if (status.isOk() || Calls.isWorthRetrying(status)) {
+                trouble = new Failure(address, status).message();
                 news.add(status);
             } else {
                 news.add(new Failure(address, status).asException());

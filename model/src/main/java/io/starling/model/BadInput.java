@@ -24,18 +24,8 @@ public final class BadInput extends RuntimeException {
 
     /** Makes a user's text fit for a message or a log: quoted, short, and free of anything that a terminal obeys. */
     public static String quote(String text) {
-        StringBuilder quoted = new StringBuilder("'");
-        text.codePoints().limit(QUOTED_CHARS).forEach(point -> {
-            switch (Character.getType(point)) {
-                case Character.CONTROL,
-                        Character.FORMAT,
-                        Character.SURROGATE,
-                        Character.LINE_SEPARATOR,
-                        Character.PARAGRAPH_SEPARATOR -> quoted.append(String.format("\\u%04x", point));
-                default -> quoted.appendCodePoint(point);
-            }
-        });
         boolean cut = text.codePointCount(0, text.length()) > QUOTED_CHARS;
-        return quoted.append(cut ? "...'" : "'").toString();
+        String shown = cut ? text.substring(0, text.offsetByCodePoints(0, QUOTED_CHARS)) : text;
+        return "'" + Printable.text(shown) + (cut ? "...'" : "'");
     }
 }

@@ -12,6 +12,7 @@ import io.starling.model.FenceRules;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Datums;
 import io.starling.server.api.json.FenceReader;
+import io.starling.server.api.json.Json;
 import io.starling.server.api.json.Lines;
 import io.starling.server.api.json.QueryReader;
 import java.io.IOException;
@@ -108,7 +109,7 @@ public final class FenceFile {
 
     private static BadInput notJson(JsonProcessingException broken) {
         int line = broken.getLocation() == null ? 1 : broken.getLocation().getLineNr();
-        return BadInput.of("line %d is not valid JSON in UTF-8: %s", line, BadInput.quote(broken.getOriginalMessage()));
+        return BadInput.of("line %d is not valid JSON in UTF-8: %s", line, Json.fault(broken));
     }
 
     /** Reads a feature, or a collection of them. */

@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import io.starling.model.Printable;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,7 +10,10 @@ final class Columns {
 
     private Columns() {}
 
-    static String align(List<List<String>> rows) {
+    static String align(List<List<String>> cells) {
+        List<List<String>> rows = cells.stream()
+                .map(row -> row.stream().map(Printable::text).toList())
+                .toList();
         int[] widths = new int[rows.get(0).size()];
         for (List<String> row : rows) {
             Arrays.setAll(

@@ -13,8 +13,6 @@ import io.starling.model.BadInput;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.FenceJson;
 import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,7 +177,7 @@ public final class FencesCommand {
     }
 
     private static void print(List<FenceOp> ops) throws IOException {
-        var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
+        var out = new BufferedOutputStream(Output.jsonLines());
         var line = new ByteBuilder();
         for (FenceOp op : ops) {
             FenceJson.operation(op, line.clear());

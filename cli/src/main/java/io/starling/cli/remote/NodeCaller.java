@@ -20,6 +20,7 @@ import io.starling.server.net.HostPort;
 import java.io.IOException;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -115,11 +116,15 @@ public final class NodeCaller {
     }
 
     private static String describe(ServerOptions server, StatusRuntimeException failure) {
-        if (failure.getCause() != null) {
-            return String.valueOf(Throwables.getRootCause(failure).getMessage());
+        String words = failure.getCause() == null
+                ? String.valueOf(failure.getStatus().getDescription())
+                : String.valueOf(Throwables.getRootCause(failure).getMessage());
+        if (failure.getCause() instanceof ClosedChannelException
+                || words.startsWith("Network closed")
+                || words.contains("Connection reset")) {
+            return "It hangs up. Give the node's --api, and not its --name."
+                    + (server.tls || server.authority != null ? "" : " If it uses TLS, give --ca or --tls.");
         }
-        String words = String.valueOf(failure.getStatus().getDescription());
-        boolean mayLackTls = !server.tls && server.authority == null && words.startsWith("Network closed");
-        return mayLackTls ? "It hangs up. If it uses TLS, give --ca or --tls." : words;
+        return Remedies.forCommand(words);
     }
 }

@@ -5,6 +5,7 @@ import io.starling.server.api.json.Json;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -12,9 +13,13 @@ import java.util.function.Consumer;
 final class Output {
     private Output() {}
 
-    /** Unlike {@code System.out} it fails when the reader has gone, which ends a watch that is piped into head. */
     static JsonGenerator json() throws IOException {
-        return Json.generator(new FileOutputStream(FileDescriptor.out));
+        return Json.generator(jsonLines());
+    }
+
+    /** Unlike {@code System.out} it fails when the reader has gone, which ends a watch that is piped into head. */
+    static OutputStream jsonLines() {
+        return new PrintableJson(new FileOutputStream(FileDescriptor.out));
     }
 
     /** Prints at most one of its lines every two seconds. */

@@ -2,6 +2,7 @@ package io.starling.cli.remote;
 
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.client.StarlingException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -109,6 +110,10 @@ final class ServerOptions {
         try {
             return call.join();
         } catch (CompletionException e) {
+            if (e.getCause() instanceof StarlingException failure) {
+                throw new StarlingException(
+                        failure.code(), Remedies.forCommand(String.valueOf(failure.getMessage())), failure.getCause());
+            }
             throw e.getCause() instanceof RuntimeException failure ? failure : e;
         }
     }

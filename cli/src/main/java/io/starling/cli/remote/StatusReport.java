@@ -9,6 +9,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.model.BadInput;
+import io.starling.model.Printable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -169,7 +170,7 @@ final class StatusReport {
 
     private void findings(String heading, List<String> findings, String allWell) {
         text.append(heading).append(findings.isEmpty() ? allWell : "TROUBLE").append('\n');
-        findings.stream().limit(mostRows).forEach(finding -> text.append("  - " + finding + "\n"));
+        findings.stream().limit(mostRows).forEach(finding -> text.append("  - " + Printable.text(finding) + "\n"));
         more(findings.size(), "findings");
     }
 

@@ -98,6 +98,9 @@ public final class WatchCommand implements Callable<Integer> {
             try {
                 writer.startQueryLine(query.name(), null);
                 writer.snapshot(snapshot, printedStale);
+                if (printedStale) {
+                    writer.staleBecause(query.staleBecause());
+                }
                 if (byRoad || followsObject) {
                     writer.heading(headingOf(query.result()));
                 }

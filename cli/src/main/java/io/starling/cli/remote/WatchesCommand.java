@@ -1,7 +1,6 @@
 package io.starling.cli.remote;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import io.starling.api.v1.ListedWatch;
 import io.starling.api.v1.WatchList;
 import io.starling.model.WatchLists;
@@ -62,7 +61,7 @@ public final class WatchesCommand implements Callable<Integer> {
                                     ? " (" + watch.getStaleBecause().getCause() + ")"
                                     : ""),
                     watch.getCaller().isEmpty() ? "-" : watch.getCaller(),
-                    CharMatcher.javaIsoControl().replaceFrom(watch.getName(), '?'),
+                    watch.getName(),
                     Ascii.truncate(WatchListJson.of(watch.getDefinition()), MOST_DEFINITION_CHARS, "...")));
         }
         String missing = String.join(", ", list.getUnansweredList());

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FenceFileTest {
     private final List<String> notes = new ArrayList<>();
@@ -97,7 +96,6 @@ class FenceFileTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K156: the parser's message is quoted whole", withExceptions = AssertionError.class)
     void aNumberThatIsNotFiniteGetsNoAdviceForProgrammers() {
         String file = "{'id':'a','geometry':{'type':'Point','coordinates':[NaN,50]}}";
 

@@ -18,7 +18,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.StdIo;
 import org.junitpioneer.jupiter.StdOut;
 import picocli.CommandLine;
@@ -33,7 +32,6 @@ class WatchesCommandTest {
 
     @Test
     @StdIo
-    @ExpectedToFail(value = "K148: a definition is printed as it is", withExceptions = AssertionError.class)
     void aSubscriberCannotCommandTheAdminsTerminal(StdOut out) throws IOException {
         var list = WatchList.newBuilder();
         var query = list.addWatchesBuilder().setId("w").getDefinitionBuilder();
@@ -47,9 +45,6 @@ class WatchesCommandTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K149: the command repeats the node's advice, which is for senders of HTTP",
-            withExceptions = AssertionError.class)
     void aMissingTokenIsAskedForByItsOption() {
         Status refusal = Status.UNAUTHENTICATED.withDescription("send the header 'Authorization: Bearer TOKEN'");
 

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,6 +51,18 @@ public record TokenLines(Map<String, Caller> grants, List<String> faults) {
                         .collect(Collectors.joining(","));
         String space = common.space().isEmpty() ? "" : " " + SPACE + common.space();
         return roles.isEmpty() || files.isEmpty() ? "" : roles + " " + token + space + "\n";
+    }
+
+    /** Each word in these files that could be a token, once. */
+    public static Set<String> mentionedIn(List<Path> files) throws IOException {
+        Set<String> words = new LinkedHashSet<>();
+        for (Path file : files) {
+            Splitter.on(BLANK)
+                    .splitToStream(new String(Files.readAllBytes(file), StandardCharsets.UTF_8))
+                    .filter(TOKEN.asMatchPredicate())
+                    .forEach(words::add);
+        }
+        return words;
     }
 
     /** A comment may be in any encoding. */

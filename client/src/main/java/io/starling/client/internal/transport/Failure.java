@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.starling.client.StarlingException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -56,12 +57,25 @@ public record Failure(String address, Status status) {
             return "The certificate of " + address + " is not accepted (" + quote(certificate)
                     + "). Call it by a name that its certificate has, and trust the authority that signed it";
         }
+        if (hasHungUp()) {
+            return address + " hangs up. Unless its node has just stopped, check that this is its port for clients, and"
+                    + " not that for other nodes, and whether it needs TLS";
+        }
+        if (causes().anyMatch(each -> quote(each).startsWith("not an SSL/TLS record"))) {
+            return address + " does not use TLS";
+        }
         if (status.getCause() != null) {
             return "Cannot reach " + address + " (" + quote(status.getCause())
                     + "). Check the address, that the node runs, and whether it needs TLS";
         }
         String said = status.getDescription() == null ? status.getCode().toString() : status.getDescription();
         return status.getCode() == Status.Code.INVALID_ARGUMENT ? said : address + ": " + said;
+    }
+
+    private boolean hasHungUp() {
+        return String.valueOf(status.getDescription()).startsWith("Network closed")
+                || causes().anyMatch(each ->
+                        each instanceof ClosedChannelException || quote(each).contains("Connection reset"));
     }
 
     private int weight() {
@@ -78,7 +92,11 @@ public record Failure(String address, Status status) {
     }
 
     private static String quote(Throwable cause) {
-        String line = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+        String line = Objects.requireNonNullElse(
+                        cause.getMessage(), cause.getClass().getSimpleName())
+                .lines()
+                .findFirst()
+                .orElse("");
         return line.substring(0, Math.min(line.length(), MOST_QUOTED_CHARS));
     }
 }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what a caller may do. */
 public interface Authority {
+    String SEND_A_TOKEN = "send the header 'Authorization: Bearer TOKEN'";
+
     /**
      * The caller with this {@code Authorization} header. It has no role if its token is missing or wrong. The connection
      * ends if the token loses any, or moves to another space.
@@ -25,7 +27,7 @@ public interface Authority {
     /** Words for a caller who holds some roles, but not the one that is needed. */
     static String denial(Set<Role> held, Role needed) {
         return held.isEmpty()
-                ? "the token is missing or wrong; send the header 'Authorization: Bearer TOKEN'"
+                ? "the token is missing or wrong; " + SEND_A_TOKEN
                 : "this needs a token with the role "
                         + (needed == Role.OPERATOR
                                 ? "admin, and without a space"

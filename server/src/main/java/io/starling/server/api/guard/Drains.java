@@ -7,9 +7,12 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.model.QueryRules;
+import java.util.List;
 
 /** The rules for a drain. Each check throws {@link BadInput}. */
 public final class Drains {
+    private static final int MOST_NAMED = 5;
+
     private Drains() {}
 
     public static void check(DrainRequest request) {
@@ -30,7 +33,20 @@ public final class Drains {
                 && status.getNodesList().stream()
                         .noneMatch(member ->
                                 member.getName().equals(node) || member.getApi().equals(node))) {
-            throw BadInput.of("the cluster has no node %s; its status lists the names", BadInput.quote(node));
+            List<String> there = status.getNodesList().stream()
+                    .filter(member -> member.getName().startsWith(node + ":")
+                            || (!node.isEmpty()
+                                    && List.of(member.getMachine(), member.getZone())
+                                            .contains(node)))
+                    .map(NodeStatus::getName)
+                    .limit(MOST_NAMED)
+                    .toList();
+            throw BadInput.of(
+                    "the cluster has no node %s; %s",
+                    BadInput.quote(node),
+                    there.isEmpty()
+                            ? "its status lists the names"
+                            : "a machine or zone that runs is named node by node, as in " + String.join(", ", there));
         }
     }
 }

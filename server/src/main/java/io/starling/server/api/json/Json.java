@@ -3,6 +3,7 @@ package io.starling.server.api.json;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.starling.model.Limits;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.regex.Pattern;
 
 /** Jackson, set up for UTF-8 JSON Lines. */
 public final class Json {
@@ -28,7 +30,20 @@ public final class Json {
                     .build())
             .build();
 
+    private static final Pattern JACKSON_ADVICE = Pattern.compile(
+            ", from `[^`]*`|(: enable `| \\(consider enabling| \\(not recognized| \\(for \\w+ starting at| \\(start marker).*");
+
+    private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
+
     private Json() {}
+
+    /** The parser's words for a user, without its advice to a programmer. */
+    public static String fault(JsonProcessingException broken) {
+        String message = String.valueOf(broken.getOriginalMessage());
+        return JACKSON_ADVICE
+                .matcher(UNPRINTABLE.matcher(message).replaceAll("?"))
+                .replaceAll("");
+    }
 
     /** Closing the generator flushes the stream, and leaves it open. */
     public static JsonGenerator generator(OutputStream out) throws IOException {

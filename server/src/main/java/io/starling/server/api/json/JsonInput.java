@@ -13,7 +13,6 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Reads one JSON document strictly. Each method reads the value that the parser stands on, or throws {@link BadInput}
@@ -21,11 +20,6 @@ import java.util.regex.Pattern;
  */
 final class JsonInput {
     /** Jackson's advice to programmers, which means nothing to a caller. */
-    private static final Pattern JACKSON_ADVICE = Pattern.compile(
-            ", from `[^`]*`|(: enable `| \\(consider enabling| \\(not recognized| \\(for \\w+ starting at| \\(start marker).*");
-
-    private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
-
     interface Reader<T> {
         T read(JsonInput in) throws IOException;
     }
@@ -80,10 +74,7 @@ final class JsonInput {
             if (broken instanceof JsonEOFException || message.startsWith("Unexpected end-of-input")) {
                 throw BadInput.of("the JSON is cut off %s", where);
             }
-            String cause = JACKSON_ADVICE
-                    .matcher(UNPRINTABLE.matcher(message).replaceAll("?"))
-                    .replaceAll("");
-            throw BadInput.of("bad JSON %s: %s", where, cause);
+            throw BadInput.of("bad JSON %s: %s", where, Json.fault(broken));
         }
     }
 

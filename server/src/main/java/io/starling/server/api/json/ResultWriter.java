@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,10 @@ public final class ResultWriter {
     public void snapshot(long snapshot, boolean stale) throws IOException {
         json.writeNumberField("snapshot", snapshot);
         json.writeBooleanField("stale", stale);
+    }
+
+    public void staleBecause(Optional<StaleCause> cause) throws IOException {
+        json.writeRaw(new String(cause.map(CauseJson::of).orElse(CauseJson.LATE), StandardCharsets.UTF_8));
     }
 
     /** What a standing query's last reset has said of the whole result: its map, or its centre. */
