@@ -13,3 +13,5 @@
 **Cost.** If other hosts have the map and no memory for the boxes, the drain does not fail at once. It fails when its wait is over, and the node keeps those boxes.
 
 **Tests.** `MapsThroughFaultsTest.theLastHostWithAMapIsNotDrained` and `PlacementTest.aDrainEndsOnlyOnceAnotherHostHasTakenOverTheRoadMap`.
+
+**The same for gateways.** The independent test of the operator's tools, run by a model, drained the only one of two gateways that had room for a map. A gateway needs the map too, and the check looked only at hosts. One check now serves both roles, and costs nothing. `MapsThroughFaultsTest.norIsTheLastGateway` failed before.

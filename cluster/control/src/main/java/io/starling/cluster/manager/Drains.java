@@ -39,7 +39,7 @@ final class Drains {
     Optional<String> refusal(NodeRecord member, CutNews news) {
         return refusal(member, news, rest(member))
                 .or(() -> lackOfVotersToRestart(member, news))
-                .or(() -> lackOfHostsForMaps(member, answering(rest(member))));
+                .or(() -> lackOfRoomForMaps(member, answering(rest(member))));
     }
 
     /** Why just these members could not take over from it. */
@@ -104,7 +104,7 @@ final class Drains {
     Optional<String> obstacle(NodeRecord member, CutNews news) {
         return obstacle(member, news, rest(member))
                 .or(() -> lackOfVotersToRestart(member, news))
-                .or(() -> lackOfHostsForMaps(member, rest(member)));
+                .or(() -> lackOfRoomForMaps(member, rest(member)));
     }
 
     boolean isDrained(NodeRecord member, CutNews news, String leader, List<String> wantedVoters) {
@@ -208,12 +208,19 @@ final class Drains {
     }
 
     /** It names no map, since that belongs to a space. */
-    private Optional<String> lackOfHostsForMaps(NodeRecord member, List<NodeRecord> rest) {
-        List<NodeRecord> hosts =
-                rest.stream().filter(node -> node.getHosts() > 0).toList();
-        return member.getHosts() > 0 && planner.maps.hasMapBeyond(member, hosts)
-                ? Optional.of("it has a road map that no other node in service that may own regions can take,"
-                        + " as status shows. Add a node with room for the map first")
+    private Optional<String> lackOfRoomForMaps(NodeRecord member, List<NodeRecord> rest) {
+        return lackOfRoomForMaps(member, rest, node -> node.getHosts() > 0, "that may own regions")
+                .or(() -> lackOfRoomForMaps(member, rest, node -> !node.getApi().isEmpty(), "with a public port"));
+    }
+
+    private Optional<String> lackOfRoomForMaps(
+            NodeRecord member, List<NodeRecord> rest, Predicate<NodeRecord> role, String named) {
+        return role.test(member)
+                        && planner.maps.hasMapBeyond(
+                                member, rest.stream().filter(role).toList())
+                ? Optional.of(
+                        "it has a road map that no other node in service %s can take, as status shows. Add a node with room for the map first"
+                                .formatted(named))
                 : Optional.empty();
     }
 

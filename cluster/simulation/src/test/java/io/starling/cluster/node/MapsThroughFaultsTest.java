@@ -339,6 +339,22 @@ class MapsThroughFaultsTest {
         assertThat(taxis.askAndCheck(at(holder))).containsExactly(hash(LARGE));
     }
 
+    @Test
+    void norIsTheLastGateway() {
+        start(1);
+        List.of("b", "c", "d").forEach(host -> cluster.nodes.startWithoutPort(host, cluster.names));
+        cluster.awaitWhole("a", 4);
+        assertThat(taxis.put(at("a"), LARGE)).isEqualTo("done");
+        leaveRoomOnlyForSmallMaps("e");
+        cluster.nodes.startWithoutRoles("e", cluster.names);
+        world.runFor(millis(10_000));
+
+        assertThat(cluster.drain("a", DrainRequest.newBuilder().setNode("a")).getNodesList())
+                .filteredOn(node -> node.getName().equals("a"))
+                .singleElement()
+                .matches(node -> node.getDrainObstacle().contains("road map"));
+    }
+
     @ParameterizedTest(name = "{0} ms")
     @ValueSource(ints = {150, 600})
     void queriesWaitForALateHostWhoseTwinLacksTheMap(int lateMs) {

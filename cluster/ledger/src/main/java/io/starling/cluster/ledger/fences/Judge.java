@@ -43,6 +43,7 @@ final class Judge {
     final SlotTimers dwells = new SlotTimers();
 
     final RestoreEnds restoreEnds = new RestoreEnds();
+    final RestoresInParts inParts = new RestoresInParts();
     final Lookahead lookahead = new Lookahead();
     Editions editions = new Catalog().editions;
     /** How many editions the table's steps have made. */
@@ -500,7 +501,8 @@ final class Judge {
                     && before.expires > snapshot
                     && object.contains(edition, before.lonE7, before.latE7);
             Reason reason = wasThere ? Reason.FILTER : hasAwaited(edition) ? Reason.FENCE : Reason.MOVED;
-            enter(edition, reason, millis, hadReported && reason != Reason.FENCE ? 0 : Visits.FOUND_INSIDE);
+            boolean sawItBegin = hadReported && reason != Reason.FENCE && !inParts.has(object.slot);
+            enter(edition, reason, millis, sawItBegin ? 0 : Visits.FOUND_INSIDE);
         }
     }
 

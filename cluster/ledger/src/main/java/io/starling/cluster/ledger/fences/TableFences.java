@@ -2,7 +2,6 @@ package io.starling.cluster.ledger.fences;
 
 import com.google.common.base.Suppliers;
 import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.StoredVisit;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.CatalogImage;
@@ -15,18 +14,13 @@ import io.starling.cluster.wire.FencePage;
 import io.starling.cluster.wire.RestoreEnd;
 import io.starling.cluster.wire.Step;
 import io.starling.model.FenceRules;
-import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -352,6 +346,7 @@ public final class TableFences {
             arrears.noteMet(slot, judge.seen);
             boolean reported = judge.reread(slot);
             judge.judge(reported, reported && fixTime != Row.NO_FIX_TIME ? fixTime : judge.snapshot / 1000);
+            judge.inParts.end(slot);
             chores.fireIfDue();
         }
     }
@@ -386,72 +381,11 @@ public final class TableFences {
      * @param earlier the object's, if the backup has changed them
      */
     public void afterRestore(int slot, StoredObject stored, Testimony testimony, @Nullable Traits earlier) {
-        boolean wasHere = testimony.wasHere();
         if (active && slot >= 0) {
             arrears.noteMet(slot, judge.seen);
             boolean restored = judge.reread(slot);
-            List<Map.Entry<Edition, StoredVisit>> known = new ArrayList<>();
-            for (StoredVisit visit : stored.getVisitsList()) {
-                Edition edition = catalog.named(SpacePrefix.name(fleet.space(slot), visit.getFence()), judge.seen);
-                if (edition != null) {
-                    known.add(Map.entry(edition, visit));
-                }
-            }
-            known.sort(Comparator.comparingLong(visit -> visit.getKey().fence));
-            long exported = Math.max(stored.getExported(), stored.getReported());
-            boolean continues = isBounded() && stored.getEarlierVisits() && !restored;
-            // Without a report since, the backup has the last word on the object's visits.
-            boolean hasItsReport =
-                    judge.object.state.epoch == stored.getEpoch() && judge.object.state.seq == stored.getSeq();
-            boolean decides = testimony.follows() && hasItsReport;
-            for (Map.Entry<Edition, StoredVisit> visit : known) {
-                boolean holds = judge.object.isInside(visit.getKey(), judge.snapshot);
-                boolean hasNewRules = !testimony.own() && visit.getKey().isFromABackupAfter(testimony.sharedThrough());
-                boolean waitsLonger = !testimony.own() && visit.getKey().lengthenedBy > testimony.sharedThrough();
-                boolean isLater = !testimony.own() && visit.getValue().getSnapshot() > testimony.sharedThrough();
-                boolean matched = earlier == null
-                        || visit.getKey().filter == null
-                        || earlier.matcher().test(visit.getKey().filter);
-                // Unless the restore has brought the visit's cause, this table has judged the same, and let the wait
-                // run out.
-                boolean evenIfExpired = testimony.beginsVisits()
-                        && hasItsReport
-                        && (waitsLonger
-                                || (restored && stored.getReported() > testimony.sharedThrough())
-                                || (isLater
-                                        && (restored
-                                                || judge.hasOtherFix()
-                                                || fleet.cameExpired(slot)
-                                                || !matched
-                                                || hasNewRules
-                                                || judge.isVisiting(visit.getKey()))));
-                boolean ended = testimony.follows() && judge.endBefore(visit.getKey(), visit.getValue(), evenIfExpired);
-                boolean begins = testimony.beginsVisits() && (holds || (hasItsReport && (isLater || waitsLonger)));
-                boolean changed = restored || (!continues && (begins || (decides && holds)));
-                boolean begun = (ended || (changed && wasHere))
-                        && judge.reenter(visit.getKey(), visit.getValue(), evenIfExpired, exported);
-                boolean adds = continues ? holds : restored && !wasHere;
-                if (adds || begun || testimony.dates()) {
-                    judge.restore(visit.getKey(), visit.getValue(), adds, exported);
-                }
-            }
-            judge.awaitsVisits = isBounded() && stored.getLaterVisits() && (continues || !wasHere);
-            judge.judge(false, judge.snapshot / 1000);
-            judge.awaitsVisits = false;
-            if (decides && !stored.getEarlierVisits() && !stored.getLaterVisits()) {
-                judge.endWaits(
-                        LongOpenHashSet.toSet(known.stream().mapToLong(visit -> visit.getKey().fence)),
-                        exported,
-                        testimony.own());
-            }
-            // The first of an object's writes makes its backup known, so that no longer follows in the others.
-            if (decides || (hasItsReport && stored.getEarlierVisits())) {
-                stored.getEndedVisitsList().stream()
-                        .flatMap(fence -> Stream.ofNullable(named(SpacePrefix.name(fleet.space(slot), fence))))
-                        .sorted(Comparator.comparingLong(edition -> edition.fence))
-                        .forEach(edition -> judge.endWait(edition, exported));
-            }
-            judge.rearm();
+            new RestoredVisits(fleet, judge, catalog, slot, stored)
+                    .apply(new RestoreNews(testimony, restored, judge.hasOtherFix(), earlier));
         }
     }
 
@@ -517,6 +451,7 @@ public final class TableFences {
                 .setSweptSlot(scan.sweptSlot)
                 .setDebt(judge.meter.debt)
                 .addAllRestoreEnds(judge.restoreEnds.all())
+                .addAllRestoresInParts(judge.inParts.all())
                 .setLimit(limit)
                 .setUpSince(judge.upSince)
                 .setLastEvent(judge.events.lastSnapshot)
@@ -545,6 +480,7 @@ public final class TableFences {
         scan.sweptSlot = head.getSweptSlot();
         judge.meter.debt = head.getDebt();
         head.getRestoreEndsList().forEach(judge.restoreEnds::add);
+        head.getRestoresInPartsList().forEach(judge.inParts::add);
         limit = head.getLimit();
         judge.upSince = head.getUpSince();
         judge.downMicros = downMicros;

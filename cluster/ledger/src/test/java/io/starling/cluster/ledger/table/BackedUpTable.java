@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,15 +35,23 @@ final class BackedUpTable {
 
     private long cluster;
     private final long[] clock;
+    private final Function<StoredObject, List<Write>> writesOf;
 
     record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects, List<FenceOp> fences) {}
 
     BackedUpTable() {
+        this(Restores::writesOf);
+    }
+
+    /** Takes what turns each object of a backup into writes. */
+    BackedUpTable(Function<StoredObject, List<Write>> writesOf) {
+        this.writesOf = writesOf;
         cluster = 1;
         clock = new long[] {steps.rows.snapshot};
     }
 
     BackedUpTable(BackedUpTable earlier) {
+        writesOf = earlier.writesOf;
         clock = earlier.clock;
         cluster = ++clock[0];
     }
@@ -178,7 +187,10 @@ final class BackedUpTable {
                             .toList();
             StoredObject object = Restores.withEndedVisits(saved, visited);
             for (Write write :
-                    Restores.writesOf(object.toBuilder().mergeFrom(origin).build())) {
+                    writesOf.apply(object.toBuilder().mergeFrom(origin).build())) {
+                if (write.getStored().getEarlierVisits()) {
+                    steps.reload();
+                }
                 assertThat(write.getSerializedSize()).as("what a client sends").isLessThan(1 << 20);
                 Outcome outcome = take(List.of(), List.of(write)).get(0);
                 assertThat(outcome).isNotIn(Outcome.INVALID, Outcome.REFUSED);

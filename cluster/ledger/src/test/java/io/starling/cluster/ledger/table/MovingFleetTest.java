@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,11 +36,19 @@ class MovingFleetTest {
     void eachDifferenceIsAbsentOrNamed(boolean strays, boolean meddles, boolean expires) {
         int spoilt = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
-            spoilt += new History(seed, strays, meddles, expires).run();
+            spoilt += new History(new BackedUpTable(), seed, strays, meddles, expires).run();
         }
         assertThat(spoilt)
                 .as("ids that were left to the operator")
                 .isLessThan(meddles ? SEEDS * IDS.size() * 3 / 4 : strays ? SEEDS * IDS.size() / 2 : 1);
+    }
+
+    @Test
+    void soItIsIfVisitsTakeFurtherWrites() {
+        for (int seed = 0; seed < SEEDS / 3; seed++) {
+            var first = new BackedUpTable(RestoredInPartsTest::afterAnEmptyPart);
+            assertThat(new History(first, seed, false, false, true).run()).isZero();
+        }
     }
 
     private static final class History {
@@ -55,15 +64,17 @@ class MovingFleetTest {
         /** The ids that a restore has named, and that did differ. */
         private final Set<String> spoilt = new HashSet<>();
 
-        private BackedUpTable active = new BackedUpTable();
-        private BackedUpTable idle = new BackedUpTable(active);
+        private BackedUpTable active;
+        private BackedUpTable idle;
 
         /** The index of the newest backup whose state the idle cluster has. */
         private int idleHas = -1;
 
         private int fenceVersion;
 
-        History(int seed, boolean strays, boolean meddles, boolean expires) {
+        History(BackedUpTable first, int seed, boolean strays, boolean meddles, boolean expires) {
+            active = first;
+            idle = new BackedUpTable(first);
             random = new Random(seed);
             this.seed = seed;
             this.strays = strays;

@@ -24,8 +24,12 @@ class RestoredBackupsTest {
     private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
     private static final String REMOVAL = "id:'car' op:REMOVE seq:";
 
-    private final BackedUpTable first = new BackedUpTable();
+    private final BackedUpTable first = firstTable();
     private final BackedUpTable second = new BackedUpTable(first);
+
+    BackedUpTable firstTable() {
+        return new BackedUpTable();
+    }
 
     @Test
     void aBackupsRemovalLeavesTheNextObjectWithItsId() {
