@@ -8,4 +8,6 @@
 
 **Fix.** It counts all smaller members, for gateways and ledger nodes alike.
 
-**Test.** `HeadcountTest.andSoTheyDoIfTheSmallOnesHaveNoPublicPort`, which failed before. The run with 1,000 nodes has not been repeated.
+**Test.** `HeadcountTest.andSoTheyDoIfTheSmallOnesHaveNoPublicPort`, which failed before. On the same layout, 1,000 nodes now keep eight gateways, and were 0.13% stale where they had been 97% ([1290](../1290-the-question-for-200-machines.md)).
+
+**Cost.** Such a cluster gets no further gateways by itself. Pin them if eight are too few.

@@ -69,6 +69,11 @@ public final class WholeNodes {
         nodes.put(name, operator.start(settings, world.node(name).boot()));
     }
 
+    public void startWithoutPort(String name, List<String> seeds) {
+        var settings = new NodeSettings(name, seeds, "", name, "", 1, EnumSet.allOf(NodeSettings.Role.class));
+        nodes.put(name, operator.start(settings, world.node(name).boot()));
+    }
+
     public Ports ports(String node) {
         return nodes.get(node).ports().orElseThrow();
     }
