@@ -45,7 +45,7 @@ final class Outage {
         if (differing.outage().isPresent()) {
             outage = differing.outage().get();
         } else if (!unserved.isEmpty() && isStarting()) {
-            outage = Configuration.STARTING;
+            outage = (Configuration.STARTING + " " + describeReading(unserved)).strip();
         } else if (!unserved.isEmpty()) {
             outage = describe(unserved);
         } else if (regions.holes() && (hasNoHosts() || (out && isFirstMap))) {
@@ -62,17 +62,20 @@ final class Outage {
         List<Integer> lacking = unserved.stream()
                 .filter(shard -> keepersOf(shard).stream().noneMatch(this::isReading))
                 .toList();
-        if (!lacking.isEmpty()) {
-            return describeLack(lacking);
-        }
+        return lacking.isEmpty() ? describeReading(unserved) : describeLack(lacking);
+    }
+
+    /** It is empty if none does. */
+    private String describeReading(List<Integer> unserved) {
         List<String> reading = unserved.stream()
                 .flatMap(shard -> keepersOf(shard).stream())
                 .distinct()
                 .filter(this::isReading)
                 .sorted()
                 .toList();
-        return "Nodes are reading their logs after a start, and %d of the %d shards wait for that. Let them finish: %s."
-                .formatted(unserved.size(), Shards.COUNT, Problems.some(reading));
+        return reading.isEmpty()
+                ? ""
+                : "Nodes are reading their logs. Let them finish: " + Problems.some(reading) + ".";
     }
 
     private boolean isReading(String node) {
@@ -128,7 +131,7 @@ final class Outage {
 
     /** Whether every keeper is here, and has yet to take up its copies. */
     private boolean isStarting() {
-        return configuration.outage().equals(Configuration.STARTING)
+        return configuration.outage().startsWith(Configuration.STARTING)
                 && configuration.keepers().stream()
                         .allMatch(node -> roll.of(node)
                                 .filter(contact -> contact.beat().getLedger().getCopiesList().stream()

@@ -10,6 +10,8 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Step;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutageAdviceTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -42,8 +44,9 @@ class OutageAdviceTest {
         assertThat(nodes.place("a", 1)).isEqualTo(Outcome.DUPLICATE);
     }
 
-    @Test
-    void norAreCopiesThatAreStillBeingRead() {
+    @ParameterizedTest(name = "the last machine boots {0} ms later")
+    @ValueSource(ints = {0, 8_000})
+    void norAreCopiesThatAreStillBeingRead(int lateMillis) {
         List<String> six = List.of("a", "b", "c", "d", "e", "f");
         six.forEach(name -> nodes.start(name, ALL));
         world.runFor(millis(15_000));
@@ -52,7 +55,7 @@ class OutageAdviceTest {
         six.forEach(name -> world.node(name).powerLoss());
         for (String name : six) {
             // The last machine is slower to boot.
-            world.runFor(millis(name.equals("f") ? 8_000 : 0));
+            world.runFor(millis(name.equals("f") ? lateMillis : 0));
             // Only the lanes' first jobs take long, and the ledger's is to read its disk.
             world.node(name).laneDelay(millis(20_000), millis(20_000));
             nodes.start(name, ALL);
@@ -64,6 +67,6 @@ class OutageAdviceTest {
         checkState(nodes.place("a", 1) == Outcome.DUPLICATE, "It needed no help");
 
         assertThat(problems).noneMatch(problem -> problem.contains("starling recover"));
-        assertThat(problems.get(0)).startsWith("Nodes are reading their logs").endsWith("a, b, c, d, e, f.");
+        assertThat(problems.get(0)).contains("Nodes are reading their logs").endsWith("a, b, c, d, e, f.");
     }
 }
