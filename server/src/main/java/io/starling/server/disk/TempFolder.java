@@ -1,25 +1,30 @@
 package io.starling.server.disk;
 
-import java.nio.file.Files;
+import java.io.File;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
 
-/** Where this process keeps its temporary files. */
+/** Where this process keeps its temporary files: in Java's folder for them, unless that is missing, read-only or full. */
 public final class TempFolder {
-    private static volatile Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+    private static final long LEAST_BYTES = 16 << 20;
+
+    /** Callers' files may take 2 GiB, and must not leave the ledger short. */
+    private static final long LEAST_BYTES_BESIDE_DATA = 3L << 30;
+
+    private static final Path USUAL = Path.of(System.getProperty("java.io.tmpdir"));
+    private static volatile Path spare = USUAL;
 
     private TempFolder() {}
 
     public static Path get() {
-        return folder;
+        return hasRoom(USUAL, LEAST_BYTES) || !hasRoom(spare, LEAST_BYTES_BESIDE_DATA) ? USUAL : spare;
     }
 
-    /** Takes the other if Java's own is missing or read-only. */
-    public static void fallBackTo(Path other) {
-        if (!Files.isDirectory(folder) || !Files.isWritable(folder)) {
-            LoggerFactory.getLogger(TempFolder.class)
-                    .info("Temporary files go to {}, since nothing can be written to {}.", other, folder);
-            folder = other;
-        }
+    public static void fallBackTo(Path dataFolder) {
+        spare = dataFolder;
+    }
+
+    private static boolean hasRoom(Path folder, long bytes) {
+        File file = folder.toFile();
+        return file.isDirectory() && file.canWrite() && file.getUsableSpace() >= bytes;
     }
 }
