@@ -67,6 +67,18 @@ class FullHeapTest {
         }
     }
 
+    @Test
+    void tooFewFilesAreNamedBeforeJavaMissesAClass() throws Exception {
+        Process process = new ProcessBuilder("sh", "-c", "ulimit -n 100; exec sh src/main/dist/bin/starling node")
+                .redirectErrorStream(true)
+                .start();
+
+        try (var output = process.inputReader()) {
+            assertThat(output.readLine()).contains("only 100 files");
+        }
+        assertThat(process.waitFor()).isEqualTo(1);
+    }
+
     private Process startWithoutTemporaryFiles(String command, int logBytes) throws IOException {
         var launcher = new ProcessBuilder("sh", "src/main/dist/bin/starling", command).redirectErrorStream(true);
         launcher.environment().put("JAVA_HOME", javaThatFillsItsHeap(logBytes).toString());
