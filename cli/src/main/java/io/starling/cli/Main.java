@@ -65,13 +65,19 @@ public final class Main {
             }
         }
         if (args.length > 0 && List.of("ingest", "forward").contains(args[0])) {
-            Logs.neverBlock();
+            prepareJob(args[0]);
         }
         System.setOut(new PrintableStream(System.out));
         System.setErr(new PrintableStream(System.err));
         // Reading every command's options would be a large part of a node's start.
         boolean node = args.length > 0 && args[0].equals("node");
         System.exit(parser(node ? List.of(NodeCommand.class) : commands()).execute(args));
+    }
+
+    /** For a command that runs unattended, and is started again if it ends. */
+    static void prepareJob(String command) {
+        Logs.neverBlock();
+        ThreadShortage.endsProcess(command);
     }
 
     static CommandLine parser(List<Class<?>> commands) {
