@@ -13,7 +13,6 @@ import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResult;
 import io.starling.cluster.ledger.catalog.Lineage;
-import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
 import io.starling.model.ClockGap;
 import io.starling.model.FenceRules;
@@ -32,7 +31,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Writes one space of a backup into a client's space, and tells what the cluster would not take. */
 public final class Restore {
@@ -279,12 +277,9 @@ public final class Restore {
     /** Tells every part of every shard that the backup is whole. Returns whether any has kept objects that may have ended. */
     private boolean conclude(StoredObject origin) {
         var doubts = new AtomicBoolean();
-        List<Integer> shards = IntStream.range(0, Shards.COUNT).boxed().toList();
-        for (int part = 0; !shards.isEmpty(); part++) {
-            var forget = Forget.newBuilder().setPart(part);
-            List<Write> writes = shards.stream()
-                    .map(shard -> about(origin, forget.setShard(shard)))
-                    .toList();
+        LastPass.run(parts -> {
+            List<Write> writes =
+                    parts.stream().map(part -> about(origin, part.toBuilder())).toList();
             Queue<Integer> longer = new ConcurrentLinkedQueue<>();
             var tally = new Tally(client);
             send(tally, writes, (write, result) -> {
@@ -295,8 +290,8 @@ public final class Restore {
                 }
             });
             tally.finish();
-            shards = List.copyOf(longer);
-        }
+            return List.copyOf(longer);
+        });
         return doubts.get();
     }
 
