@@ -318,18 +318,7 @@ final class Placer {
             plan.exactAt = 0;
             plan.pieceBytes = 0;
             backlogs.clear(plan);
-            startWhole(plan);
-        }
-    }
-
-    /** A mirror that has been filled before is known to be small, and all its guests wait. */
-    private void startWhole(Plan area) {
-        if (area instanceof MirrorSource source && source.exactThrough() != 0) {
-            for (int part = area.firstPart; part != NONE; part = table.next(part)) {
-                parts.send(part);
-            }
-        } else {
-            firstResults.start(area);
+            firstResults.start(plan);
         }
     }
 
