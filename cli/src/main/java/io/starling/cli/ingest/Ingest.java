@@ -1,30 +1,39 @@
 package io.starling.cli.ingest;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.api.v1.Outcome;
 import io.starling.cli.ingest.BadRecords.Rejected;
 import io.starling.client.StarlingClient;
+import io.starling.client.WriteSeries;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.logging.Logger;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Keeps a bounded number of records on their way to the cluster, and calls a batch done only once it and all before it
- * have their outcomes, and their bad records are set aside. It runs on one thread.
+ * have their outcomes, and their bad records are set aside. Those without room are {@link Parked}. It runs on one thread.
  */
 final class Ingest {
     private static final Logger LOG = Logger.getLogger(Ingest.class.getName());
 
     /** About 50,000 usual records: enough to keep a cluster busy, and too few to overload it. */
     private static final long MOST_UNSETTLED_BYTES = 16 << 20;
+
+    /** Beyond this it reads no further until the cluster has room. */
+    private static final long MOST_PARKED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    private static final int MOST_IN_A_RETRY = 4000;
+    private static final Duration RETRY_EVERY = Duration.ofSeconds(1);
 
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -39,6 +48,14 @@ final class Ingest {
     private final Queue<PolledBatch> unsettled = new ArrayDeque<>();
     private final Tally tally;
     private final Allowance allowance;
+    private final Parked parked = new Parked();
+    private WriteSeries series;
+    private long retryDueNanos = System.nanoTime();
+
+    /** When a parked record last found room, or none was parked. */
+    private long roomNanos = System.nanoTime();
+
+    private boolean isRetrying;
     private long unsettledBytes;
     private long unsettledRecords;
     private long reportedNanos = System.nanoTime();
@@ -49,11 +66,12 @@ final class Ingest {
         this.reader = reader;
         this.badRecords = badRecords;
         this.client = client;
+        series = client.newSeries();
     }
 
     /** Returns false if it must go on at other brokers. */
-    boolean runUntil(Vouching vouching, Predicate<Reader> enough, BooleanSupplier rerouted) {
-        while (!enough.test(reader)) {
+    boolean runUntil(Vouching vouching, BooleanSupplier enough, BooleanSupplier rerouted) {
+        while (!enough.getAsBoolean()) {
             if (rerouted.getAsBoolean()) {
                 reader.finishBriefly();
                 return false;
@@ -65,15 +83,45 @@ final class Ingest {
         return true;
     }
 
+    /** For a run that is to end, which waits for room only as long as for the cluster. */
+    boolean hasCaughtUp(Lag lag) {
+        if (!parked.isEmpty() && System.nanoTime() - roomNanos > ClusterCalls.RETRY_FOR.toNanos()) {
+            reader.finishAndCommit();
+            throw new IllegalStateException(parkedInWords());
+        }
+        return parked.isEmpty()
+                && lag.hasReachedFirstEnds()
+                && reader.isAtEnd()
+                && finishWhile(() -> true, POLL)
+                && parked.isEmpty();
+    }
+
     private void turn() {
         Polled records = reader.poll(unsettled.isEmpty() ? POLL : SHORT_POLL);
         if (!records.records().isEmpty() || !records.nextOffsets().isEmpty()) {
-            var batch = new PolledBatch(records, client);
-            unsettled.add(batch);
-            unsettledBytes += batch.bytes();
-            unsettledRecords += batch.records;
+            send(records, false);
         }
         finishWhile(() -> true, Duration.ZERO);
+        if (!parked.isEmpty() && !isRetrying) {
+            retry(System.nanoTime());
+        }
+    }
+
+    private void retry(long now) {
+        boolean isDue = now - retryDueNanos >= 0;
+        var some = parked.toTry(isDue, Math.min(MOST_IN_A_RETRY, allowance.records()), MOST_UNSETTLED_BYTES / 4);
+        retryDueNanos = isDue ? now + RETRY_EVERY.toNanos() : retryDueNanos;
+        if (!some.isEmpty()) {
+            isRetrying = true;
+            send(new Polled(some, new HashMap<>()), true);
+        }
+    }
+
+    private void send(Polled records, boolean isRetry) {
+        var batch = new PolledBatch(records, isRetry, parked, series);
+        unsettled.add(batch);
+        unsettledBytes += batch.bytes();
+        unsettledRecords += batch.records;
     }
 
     Reader.UnderWay underWay() {
@@ -85,6 +133,10 @@ final class Ingest {
 
             @Override
             public boolean makeRoomWithin(Duration patience) {
+                if (parked.bytes() > MOST_PARKED_BYTES) {
+                    Uninterruptibles.sleepUninterruptibly(SHORT_POLL);
+                    return false;
+                }
                 return finishWhile(
                         () -> unsettledBytes > MOST_UNSETTLED_BYTES || unsettledRecords > allowance.records(),
                         patience);
@@ -98,6 +150,15 @@ final class Ingest {
             @Override
             public void disown(Collection<TopicPartition> partitions) {
                 unsettled.forEach(batch -> batch.nextOffsets.keySet().removeAll(partitions));
+                parked.disown(partitions);
+                reader.onParked(parked);
+            }
+
+            @Override
+            public void onPlaced(Map<TopicPartition, OffsetAndMetadata> next) {
+                series = client.newSeries(); // The last may still bar objects that were disowned.
+                parked.onPlaced(next);
+                reader.onParked(parked);
             }
         };
     }
@@ -123,18 +184,33 @@ final class Ingest {
             if (!unsettled.isEmpty() && unsettled.element().age().compareTo(REPORT_EVERY) > 0) {
                 LOG.warning("Waiting for the cluster to take the records. `starling status` says why it does not.");
             }
+            if (!parked.isEmpty()) {
+                LOG.warning(parkedInWords());
+            }
         }
+    }
+
+    private String parkedInWords() {
+        return parked.count() + " records wait for room in the cluster, so their offsets stay uncommitted"
+                + (parked.bytes() > MOST_PARKED_BYTES ? " and no more are read" : "")
+                + ". `starling status` says what is full.";
     }
 
     /** If this fails the batch stays first, so that no later one can be committed over it. */
     private void finishOldest() {
         PolledBatch batch = unsettled.element();
+        int withoutRoom = parked.objectsWithoutRoom();
         List<Rejected> rejected = batch.conclude(tally.counts);
         badRecords.setAside(rejected);
         if (!rejected.isEmpty()) {
             Rejected newest = rejected.get(rejected.size() - 1);
             tally.newestRejection = ", such as " + newest.origin() + ": " + newest.cause();
         }
+        isRetrying &= !batch.isRetry;
+        boolean foundRoom = parked.objectsWithoutRoom() < withoutRoom;
+        roomNanos = foundRoom || withoutRoom == 0 ? System.nanoTime() : roomNanos;
+        retryDueNanos = foundRoom ? roomNanos : retryDueNanos;
+        reader.onParked(parked);
         reader.onDone(batch.nextOffsets);
         unsettledRecords -= batch.records;
         unsettledBytes -= unsettled.remove().bytes();

@@ -47,6 +47,11 @@ final class Partitions {
      */
     private final Map<String, Integer> firstWidths = new HashMap<>();
 
+    /** Where records wait for room. The reader has gone on past these offsets, but no commit may. */
+    private Map<TopicPartition, OffsetAndMetadata> firstParked = Map.of();
+
+    private boolean areParkedMissed;
+
     private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
 
     /**
@@ -72,6 +77,23 @@ final class Partitions {
         return Map.copyOf(done);
     }
 
+    /** In each partition, the offset below which no record is parked either. */
+    private Map<TopicPartition, OffsetAndMetadata> applied() {
+        Map<TopicPartition, OffsetAndMetadata> applied = new HashMap<>(done);
+        firstParked.forEach((partition, parked) -> applied.computeIfPresent(
+                partition,
+                (same, next) -> parked.offset() < next.offset()
+                        ? new OffsetAndMetadata(parked.offset(), parked.leaderEpoch(), next.metadata())
+                        : next));
+        return applied;
+    }
+
+    /** Comes before {@link #onDone}. */
+    void onParked(Parked parked) {
+        firstParked = parked.firsts();
+        areParkedMissed = parked.areMissed();
+    }
+
     private boolean isReadFromStart(TopicPartition partition, @Nullable OffsetAndMetadata known, Layout layout) {
         return known == null
                 ? partition.partition() >= firstWidths.getOrDefault(layout.ids().get(partition.topic()), 0)
@@ -84,23 +106,26 @@ final class Partitions {
      */
     Map<TopicPartition, OffsetAndMetadata> commits(Widths widths) {
         Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-        done.forEach((partition, each) -> commits.put(
-                partition,
-                new OffsetAndMetadata(
-                        each.offset(),
-                        each.metadata()
-                                + stored.destination.inWords()
-                                + widths.inWords(each.metadata())
-                                + FIRST_WIDTH
-                                + firstWidths.get(each.metadata())
-                                + backlog(partition).inWords(each.offset())
-                                + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse(""))));
+        applied()
+                .forEach((partition, each) -> commits.put(
+                        partition,
+                        new OffsetAndMetadata(
+                                each.offset(),
+                                each.metadata()
+                                        + stored.destination.inWords()
+                                        + widths.inWords(each.metadata())
+                                        + FIRST_WIDTH
+                                        + firstWidths.get(each.metadata())
+                                        + backlog(partition).inWords(each.offset())
+                                        + each.leaderEpoch()
+                                                .map(epoch -> EPOCH + epoch)
+                                                .orElse(""))));
         return commits;
     }
 
     Map<TopicPartition, Bookmark> toBookmarks() {
         return Map.copyOf(Maps.transformValues(
-                done,
+                applied(),
                 each -> new Bookmark(
                         each.metadata(),
                         firstWidths.getOrDefault(each.metadata(), 0),
@@ -310,6 +335,6 @@ final class Partitions {
     }
 
     private void publish() {
-        lag.onOwn(done);
+        lag.onOwn(areParkedMissed ? applied() : done);
     }
 }

@@ -55,6 +55,9 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
         /** These partitions' records will be read again, so they must never be called done. */
         default void disown(Collection<TopicPartition> partitions) {}
+
+        /** None is under way, and reading goes on from these offsets. */
+        default void onPlaced(Map<TopicPartition, OffsetAndMetadata> next) {}
     }
 
     private final Consumer<byte[], byte[]> consumer;
@@ -156,6 +159,10 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
         partitions.onDone(nextOffsets);
+    }
+
+    void onParked(Parked parked) {
+        partitions.onParked(parked);
     }
 
     boolean isAtEnd() {
@@ -288,6 +295,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
             partitions.onOutOfRange(outOfRange);
         }
+        underWay.onPlaced(partitions.done());
         partitions.done().forEach(consumer::seek);
         given.clear();
         partitions.done().forEach((partition, next) -> given.put(partition, next.offset()));

@@ -34,6 +34,12 @@ public final class Submission {
     /** It is stamped with no later time than this. */
     long stampNanos = Batch.NEVER;
 
+    /** Those of its series, if it is in one. */
+    @Nullable
+    Bars bars;
+
+    boolean liftsBars;
+
     /** Only one that is worth a request of its own has any. */
     @Nullable
     Prepacked prepacked;
@@ -55,6 +61,11 @@ public final class Submission {
         this.submittedNanos = submittedNanos;
         unsettled = size;
         results = new Outcomes(unsettled);
+    }
+
+    public void joinSeries(Bars itsBars, boolean liftsThem) {
+        bars = itsBars;
+        liftsBars = liftsThem;
     }
 
     public int size() {
