@@ -375,7 +375,7 @@ public final class Agent implements Actor {
                 .setWithdrawn(doorkeeper.filter(Doorkeeper::isShut).isPresent())
                 .setRecovered(affiliation.isRecovered())
                 .setSources(sourcesFile.names().hash())
-                .addAllUnreachable(some(platform.unreachable()))
+                .addAllUnreachable(some(reach.worstFirst(platform.unreachable())))
                 .addAllSeekers(some(leadership.seekers()));
         beat.getVitalsBuilder()
                 .setCpuMicros(usage.cpuMicros())

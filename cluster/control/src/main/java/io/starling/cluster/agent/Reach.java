@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Tells a gateway when its own links cut it off: it does not reach most members, or two copies of some shard, though the
@@ -249,8 +250,25 @@ final class Reach {
     /** Unless empty, why new callers should go elsewhere, though the gateway can still take writes. */
     private String verdictOnHosts() {
         Set<String> lost = Maps.filterValues(peers, Peer::isOutOfReach).keySet();
-        if (lost.isEmpty()) {
-            return "";
+        return hostsOfABoxAmong(lost)
+                .map(hosts -> "The node is cut off from " + String.join(" and ", hosts)
+                        + ", so it reaches no host of some part of the map. Try another node.")
+                .orElse("");
+    }
+
+    /** The leader is told of only so many, and says of those whether they run. */
+    List<String> worstFirst(List<String> unreachable) {
+        return hostsOfABoxAmong(Set.copyOf(unreachable))
+                .map(hosts -> Stream.concat(hosts.stream(), unreachable.stream())
+                        .distinct()
+                        .toList())
+                .orElse(unreachable);
+    }
+
+    /** Those of some box that has no other host. */
+    private Optional<List<String>> hostsOfABoxAmong(Set<String> nodes) {
+        if (nodes.isEmpty()) {
+            return Optional.empty();
         }
         return regions.stream()
                 .filter(region -> region.getPhase() == Region.Phase.SERVING)
@@ -260,11 +278,8 @@ final class Reach {
                         mapping(region -> region.getOwner().getNode(), toList())))
                 .values()
                 .stream()
-                .filter(lost::containsAll)
-                .findFirst()
-                .map(hosts -> "The node is cut off from " + String.join(" and ", hosts)
-                        + ", so it reaches no host of some part of the map. Try another node.")
-                .orElse("");
+                .filter(nodes::containsAll)
+                .findFirst();
     }
 
     private Peer peer(String node) {

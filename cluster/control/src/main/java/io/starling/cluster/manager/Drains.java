@@ -39,7 +39,29 @@ final class Drains {
     Optional<String> refusal(NodeRecord member, CutNews news) {
         return refusal(member, news, rest(member))
                 .or(() -> lackOfVotersToRestart(member, news))
-                .or(() -> lackOfRoomForMaps(member, answering(rest(member))));
+                .or(() -> lackOfRoomForMaps(member, answering(rest(member))))
+                .or(() -> lackOfALeader(member, answering(rest(member))));
+    }
+
+    /** A leader removes the node at the other end of its bad link. */
+    private Optional<String> lackOfALeader(NodeRecord member, List<NodeRecord> rest) {
+        List<Links.Link> bad = planner.membership.links().bad().stream()
+                .filter(link ->
+                        rest.stream().filter(node -> isAnEnd(node, link)).count() == 2)
+                .toList();
+        boolean anyReachesAll = rest.stream()
+                .anyMatch(node -> node.getMayVote() && bad.stream().noneMatch(link -> isAnEnd(node, link)));
+        return anyReachesAll || !member.getMayVote()
+                ? Optional.empty()
+                : bad.stream()
+                        .findFirst()
+                        .map(link ->
+                                "every other node that may lead has a bad link, such as that between %s and %s. Mend it first, or drain one of its ends"
+                                        .formatted(link.one(), link.other()));
+    }
+
+    private static boolean isAnEnd(NodeRecord node, Links.Link link) {
+        return List.of(link.one(), link.other()).contains(Configuration.name(node));
     }
 
     /** Why just these members could not take over from it. */

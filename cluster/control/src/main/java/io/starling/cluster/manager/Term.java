@@ -57,6 +57,7 @@ final class Term {
     private CutNews news;
     private SourceNames sources;
     private List<String> witnesses;
+    private List<String> hosts;
     private OptionalLong majorityNanos = OptionalLong.empty();
     private Distance distance;
     private Advice pace;
@@ -81,6 +82,7 @@ final class Term {
         roll = new Roll(configuration, env.random(), id, now);
         roll.onReconfigured(now);
         witnesses = Witnesses.among(configuration.members());
+        hosts = Witnesses.hostsOf(configuration);
         lostDueNanos = now + LOST_POLL_NANOS;
         time = new ClusterTime(roll, news, now);
         census = new Census(configuration);
@@ -108,6 +110,7 @@ final class Term {
             soleVoter.onReconfigured(next);
             roll.onReconfigured(env.nanos());
             witnesses = Witnesses.among(configuration.members());
+            hosts = Witnesses.hostsOf(configuration);
             planning.onCommitted(next.getChange());
             hurried = true;
         }
@@ -281,14 +284,21 @@ final class Term {
                     .ifPresent(poll::setDrained);
         }
         if (member != null && Configuration.isGateway(member)) {
-            addAges(poll.setFullDisks(fullDisks));
+            addAges(node, poll.setFullDisks(fullDisks));
             roll.distanceOf(node, distance).ifPresent(poll::setDistance);
         }
         return poll;
     }
 
-    private void addAges(Poll.Builder poll) {
+    /** Of many hosts, a gateway pings only those to which its connections have failed. */
+    private void addAges(String gateway, Poll.Builder poll) {
+        roll.of(gateway).stream()
+                .flatMap(contact -> configuration.membersAmong(contact.beat().getUnreachableList()).stream())
+                .filter(member -> member.getHosts() > 0 && member.getHealth() != NodeRecord.Health.SILENT)
+                .map(Configuration::name)
+                .forEach(node -> poll.putKeeperAges(node, ageOf(node)));
         configuration.keepers().forEach(node -> poll.putKeeperAges(node, ageOf(node)));
+        hosts.forEach(node -> poll.putKeeperAges(node, ageOf(node)));
         witnesses.forEach(node -> poll.putWitnessAges(node, ageOf(node)));
     }
 

@@ -4,18 +4,26 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.manager.TestCluster.ledgerNodes;
 import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.NodeSettings.Role;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway loses its links to many nodes, but reaches the leader and the ledger. */
 class CutOffGatewayTest {
@@ -100,9 +108,6 @@ class CutOffGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-24: a gateway pings only 25 members and the ledger nodes, so it overlooks other hosts",
-            withExceptions = AssertionError.class)
     void soItIsAmongManyNodes() {
         var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
         List<String> hosts = List.of(name(19), name(24));
@@ -121,6 +126,52 @@ class CutOffGatewayTest {
         }
         cluster.world.runFor(millis(3000));
 
-        assertThat(cluster.refusal(gateway)).isPresent();
+        for (int ms = 0; ms < 10_000; ms += 100) {
+            assertThat(cluster.refusal(gateway)).as("after %d ms", ms).isPresent();
+            cluster.world.runFor(millis(100));
+        }
+        cluster.world.network().heal();
+        cluster.world.runFor(millis(500));
+        assertThat(cluster.refusal(gateway)).isEmpty();
+    }
+
+    @Test
+    void andAmongManyHostsOnceAQueryHasFailed() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)), node -> "z" + node % 3);
+        cluster.eager = true;
+        IntStream.range(0, 60).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        cluster.place(100_000, 10);
+        cluster.await(s -> TestCluster.loadedNodes(s) > 30);
+        cluster.world.runFor(millis(5_000));
+        ClusterStatus status = cluster.await(s -> s.getProblemsCount() == 0);
+        Set<String> pinged = new HashSet<>();
+        cluster.world.network().tap((from, to, message) -> {
+            if (from.node().equals(name(0)) && message.getMember().hasPing()) {
+                pinged.add(to.node());
+            }
+            return message;
+        });
+        cluster.world.runFor(millis(500));
+        List<String> hosts = status.getRegionsList().stream()
+                .collect(groupingBy(
+                        region -> List.of(region.getWest(), region.getSouth()),
+                        LinkedHashMap::new,
+                        mapping(RegionStatus::getOwner, toList())))
+                .values()
+                .stream()
+                .filter(owners -> Collections.disjoint(owners, pinged) && !owners.contains(status.getLeader()))
+                .findFirst()
+                .orElseThrow();
+        for (String host : hosts) {
+            cluster.world.network().cut(name(0), host);
+            cluster.world.network().cut(host, name(0));
+        }
+
+        var all = Circle.newBuilder().setLon(10).setLat(50).setMeters(2e7);
+        cluster.askAndForget(Query.newBuilder().setCircle(all).build());
+        cluster.world.runFor(millis(3_000));
+
+        assertThat(cluster.refusal(name(0)).orElse("")).contains("no host of some part");
     }
 }

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is called drained can be thrown away at once. */
 class DrainTest {
@@ -293,9 +292,6 @@ class DrainTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-24: if every successor has a bad link, the node at its other end is removed",
-            withExceptions = AssertionError.class)
     void norOneThatReachesNoOtherVoter() {
         drainTheLeaderBesideBadLinksFrom(1, 2);
     }

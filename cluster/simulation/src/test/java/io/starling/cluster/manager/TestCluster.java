@@ -223,6 +223,17 @@ final class TestCluster {
         return seqs;
     }
 
+    /** Asks through node 0, and returns at once. */
+    void askAndForget(Query query) {
+        nodes.get(name(0)).ports().orElseThrow().queries().query(query, new Reply<>() {
+            @Override
+            public void done(Answers parts) {}
+
+            @Override
+            public void unavailable(String reason) {}
+        });
+    }
+
     /** Opens a stream with no queries, whose frames nobody reads. */
     void subscribe(int node) {
         nodes.get(name(node)).ports().orElseThrow().queries().open(new QueryPort.Subscriber() {

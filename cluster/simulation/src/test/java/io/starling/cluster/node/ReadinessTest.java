@@ -25,7 +25,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** A gateway that keeps refusing live writes is unready and hangs up. Results are stale unless its senders leave. */
+/**
+ * A gateway that keeps refusing live writes is unready and hangs up. Results are stale unless its senders leave. These ports
+ * cannot close, as those in {@link WithdrawalTest} do.
+ */
 class ReadinessTest {
     private static final List<String> ALL = List.of("a", "b", "c", "d", "e");
 
@@ -80,17 +83,6 @@ class ReadinessTest {
         followFarBehind(eachWayMs, this::checkThatOnlyTheVictimIsUnready);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A slow gateway could not tell of a refusal in time, so it keeps all results stale",
-            withExceptions = AssertionError.class)
-    void oneThatFollowsThemFarBehindMakesNobodyStale() {
-        IntStream.of(250, 350, 1500).forEach(eachWayMs -> {
-            var run = new ReadinessTest();
-            run.followFarBehind(eachWayMs, run::checkThatOnlyTheVictimSuffers);
-        });
-    }
-
     private void followFarBehind(int eachWayMs, Runnable check) {
         delay(eachWayMs);
         write(Arrival.Kind.LIVE, 2000 + 4 * eachWayMs, this::writeAtTheBystander);
@@ -116,16 +108,6 @@ class ReadinessTest {
     @Test
     void aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleUntilItLeaves() {
         assertThat(isStaleOnceItsSenderHasLeft(0)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A slow gateway could not tell of a refusal in time, so it keeps all results stale",
-            withExceptions = AssertionError.class)
-    void soDoesOneWhoStaysOnASlowGateway() {
-        IntStream.of(250, 1500)
-                .forEach(eachWayMs -> assertThat(new ReadinessTest().isStaleOnceItsSenderHasLeft(eachWayMs))
-                        .isFalse());
     }
 
     @ParameterizedTest

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender says that it is behind its queue, while nodes fail. */
 class SenderBehindTest {
@@ -122,7 +121,6 @@ class SenderBehindTest {
     }
 
     @Test
-    @ExpectedToFail(value = "other-26: a new leader begins the wait anew", withExceptions = AssertionError.class)
     void anElectionDoesNotProlongTheWaitForIt() {
         restart(3);
         world.runFor(millis(8000));

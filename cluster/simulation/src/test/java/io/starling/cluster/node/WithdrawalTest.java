@@ -34,12 +34,12 @@ class WithdrawalTest {
     private long seq;
     private boolean stale;
 
-    @ParameterizedTest(name = "{0} nodes, {1} ms each way")
-    @CsvSource({"3, 250", "5, 150", "5, 250", "5, 350", "5, 1500", "12, 250"})
-    void resultsAreFreshThoughItStaysSlowAndItsSenderStays(int size, int eachWayMs) {
+    @ParameterizedTest(name = "{0} nodes, {1} ms each way, fresh after {2}")
+    @CsvSource({"3, 250, 3000", "5, 150, 5600", "5, 250, 3000", "5, 350, 3400", "5, 1500, 11000", "12, 250, 3000"})
+    void resultsAreFreshThoughItStaysSlowAndItsSenderStays(int size, int eachWayMs, int freshMs) {
         start(size);
         delay(victim, eachWayMs);
-        assertThat(write(5_000 + 4 * eachWayMs)).contains(true);
+        assertThat(write(freshMs)).contains(true);
 
         assertThat(write(20_000)).containsOnly(false);
         assertThat(closings).containsExactly(victim);
@@ -47,7 +47,7 @@ class WithdrawalTest {
                 .anyMatch(problem -> problem.contains(victim + " is too slow"));
 
         delay(victim, 0);
-        assertThat(write(3_000 + 4 * eachWayMs)).containsOnly(false);
+        assertThat(write(1_000 + 4 * eachWayMs)).containsOnly(false);
         assertThat(shut).isEmpty();
         if (size < 12) {
             assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);

@@ -74,6 +74,7 @@ final class Simulation {
     private static final long REMOVAL_NANOS = millis(9_000);
 
     private final long seed;
+    private final boolean hasOutages;
     private final Moment.@Nullable Kind aim;
     private final World world;
     private final SplittableRandom random;
@@ -116,7 +117,17 @@ final class Simulation {
         return new Simulation(seed, (from, to, message) -> message, null, Level.oldestOf(Level.ofThisRelease()));
     }
 
+    /** A cluster of seven or eight in three zones, whose only trouble is {@link Outages}. */
+    static Simulation repairing(long seed) {
+        return new Simulation(seed, (from, to, message) -> message, null, Level.ofThisRelease(), true);
+    }
+
     private Simulation(long seed, Network.Tap tap, Moment.@Nullable Kind aim, int level) {
+        this(seed, tap, aim, level, false);
+    }
+
+    private Simulation(long seed, Network.Tap tap, Moment.@Nullable Kind aim, int level, boolean hasOutages) {
+        this.hasOutages = hasOutages;
         this.aim = aim;
         this.seed = seed;
         world = new World(seed);
@@ -137,11 +148,13 @@ final class Simulation {
         });
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
         ScarceTags scarce = seed >= FIRST_SEED_WITH_MIRRORS ? new ScarceTags(seed) : null;
-        cluster = new Cluster(
-                world,
-                aim == null ? size : 5 + 2 * random.nextInt(2),
-                new Releases(level),
-                scarce == null ? MirrorLimits::forHeap : heapBytes -> scarce.limits());
+        cluster = hasOutages
+                ? new Cluster(world, 7 + random.nextInt(2), 1)
+                : new Cluster(
+                        world,
+                        aim == null ? size : 5 + 2 * random.nextInt(2),
+                        new Releases(level),
+                        scarce == null ? MirrorLimits::forHeap : heapBytes -> scarce.limits());
         spreadChecks.addAll(cluster.spreadChecks);
         world.beforeRemoval = deletions::beforeRemoval;
         inputs = new Inputs(world.random().split());
@@ -243,6 +256,10 @@ final class Simulation {
         }
         if (hasOnlyLateWrites) {
             makeWritesLate(millis(6_000));
+        } else if (hasOutages) {
+            new Outages(cluster, this::note).run();
+            note("mend");
+            awaitWhole();
         } else {
             makeTrouble();
         }

@@ -45,6 +45,12 @@ class SimulationTest {
         assertThat(Simulation.upgrading(seed).run().answers()).isPositive();
     }
 
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {0, 1, 2, 3})
+    void repairEndsThoughOutagesOverlapAndANodeFlaps(long seed) {
+        assertThat(Simulation.repairing(seed).run().answers()).isPositive();
+    }
+
     static LongStream seedsOfOtherHabits() {
         return seeds().filter(seed -> seed % Habit.values().length != 0);
     }

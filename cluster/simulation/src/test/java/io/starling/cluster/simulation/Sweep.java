@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a bug, an aim, TRIES, LATE or UPGRADE. */
+/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a bug, an aim, TRIES, LATE, REPAIR or UPGRADE. */
 public final class Sweep {
     private final LongAdder millis = new LongAdder();
     private final LongAdder writes = new LongAdder();
@@ -68,6 +68,8 @@ public final class Sweep {
             return new Simulation(seed).withAnyHabit();
         } else if (name.equals("LATE")) {
             return new Simulation(seed).withOnlyLateWrites();
+        } else if (name.equals("REPAIR")) {
+            return Simulation.repairing(seed);
         } else if (name.equals("UPGRADE")) {
             return Simulation.upgrading(seed);
         }

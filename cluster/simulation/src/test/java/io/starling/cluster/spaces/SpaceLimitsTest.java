@@ -37,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Limits, staleness and deletion, on three simulated nodes. */
 class SpaceLimitsTest extends ThreeNodes {
@@ -220,9 +219,6 @@ class SpaceLimitsTest extends ThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "other-22: a broken link is noticed only after 1.25 s",
-            withExceptions = AssertionError.class)
     void theLimitsHoldJustAfterALinkHasBroken() {
         put(named("few").setStandingQueries(1));
         List<String> pair = followers();

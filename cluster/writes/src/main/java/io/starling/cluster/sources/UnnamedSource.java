@@ -63,6 +63,9 @@ final class UnnamedSource {
         } else if (nowNanos - untilNanos > 0) {
             enter(phase == Senders.HEARD ? Senders.NONE : Senders.HEARD, nowNanos);
         }
+        if (phase == Senders.AWAITED) {
+            entry.getCommitBuilder().putSendersAwaitedNanos(space, untilNanos - nowNanos);
+        }
         if (space == SpacePrefix.DEFAULT) {
             entry.getCommitBuilder().setSenders(phase);
         } else if (phase != Senders.NONE) {
@@ -89,6 +92,11 @@ final class UnnamedSource {
         if (!inherited) {
             inherited = true;
             enter(committed(), nowNanos);
+            if (phase == Senders.AWAITED) {
+                // What the senders said during the election has yet to come.
+                long leftNanos = state.commit().getSendersAwaitedNanosOrDefault(space, AWAITED_NANOS);
+                untilNanos = nowNanos + Math.max(leftNanos, Freshness.PROMISED_NANOS);
+            }
         }
     }
 

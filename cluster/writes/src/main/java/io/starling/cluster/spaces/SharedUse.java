@@ -2,6 +2,7 @@ package io.starling.cluster.spaces;
 
 import com.google.common.collect.Maps;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.GatewayUse;
@@ -9,6 +10,7 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.SpaceMessage;
 import io.starling.cluster.wire.UseOfSpace;
 import io.starling.cluster.wire.View;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,12 @@ final class SharedUse {
     /** After this silence on a link, both its ends tell each other by way of the {@link Broker}. */
     private static final long UNHEARD_NANOS = 5 * PERIOD_NANOS / 4;
 
+    /** So they do once news that counts towards a limit has had no receipt for this long. */
+    private static final long RECEIPT_NANOS = 2 * LIMITED_NANOS;
+
+    /** If more receipts are missing than one in so many, gateways are busy, and the broker could not help. */
+    private static final int ONE_IN = 4;
+
     private final Env env;
     private final SpaceMail mail;
     private final Accounts accounts;
@@ -33,6 +41,7 @@ final class SharedUse {
     private final Map<String, Other> others = new TreeMap<>();
     private long wholeNanos;
     private long toldNanos;
+    private final Timer receipts;
 
     private static final class Other {
         final Map<Account, Integer> queries = new LinkedHashMap<>();
@@ -41,9 +50,18 @@ final class SharedUse {
         long directNanos;
         boolean unheard;
         boolean missesUs;
+        boolean answers;
+        boolean owesReceipt;
+        long askedNanos;
+        boolean mayMissUs;
 
         Other(long nowNanos) {
             directNanos = nowNanos;
+        }
+
+        void onAsked(long nowNanos) {
+            askedNanos = owesReceipt ? askedNanos : nowNanos;
+            owesReceipt = answers;
         }
 
         void forgetQueries() {
@@ -59,6 +77,7 @@ final class SharedUse {
         meters = new SpaceMeters(env.meters());
         wholeNanos = env.nanos();
         toldNanos = wholeNanos;
+        receipts = new Timer(env, this::noteMissingReceipts);
     }
 
     /** Whether every gateway goes by this list of spaces, or a later one. */
@@ -110,6 +129,16 @@ final class SharedUse {
             other.directNanos = env.nanos();
             other.unheard = false;
         }
+        if (message.getUse().getReceipt()) {
+            other.owesReceipt = false;
+            other.mayMissUs = false;
+            return;
+        } else if (direct && message.getUse().getAsksReceipt()) {
+            mail.toGateway(
+                    sender,
+                    SpaceMessage.newBuilder().setUse(GatewayUse.newBuilder().setReceipt(true)));
+        }
+        other.answers = message.getUse().getAnswers();
         onUse(other, message.getUse());
         boolean missedUs = other.missesUs;
         other.missesUs = message.getUse().getUnheardList().contains(env.self().node());
@@ -131,6 +160,22 @@ final class SharedUse {
             }
         }
         return any;
+    }
+
+    private void noteMissingReceipts() {
+        List<Other> owing = new ArrayList<>();
+        for (Other other : others.values()) {
+            if (other.owesReceipt && env.nanos() - other.askedNanos >= RECEIPT_NANOS) {
+                owing.add(other);
+            } else if (other.owesReceipt) {
+                receipts.setBy(other.askedNanos + RECEIPT_NANOS);
+            }
+        }
+        if (owing.size() <= Math.max(1, others.size() / ONE_IN)
+                && owing.stream().anyMatch(other -> !other.mayMissUs)) {
+            owing.forEach(other -> other.mayMissUs = true);
+            tell(account -> true, true);
+        }
     }
 
     private void onUse(Other other, GatewayUse use) {
@@ -178,9 +223,16 @@ final class SharedUse {
     /** A link that seems broken gets a message without figures, by which its other end learns when it is back. */
     private void send(GatewayUse.Builder use) {
         use.addAllUnheard(Maps.filterValues(others, other -> other.unheard).keySet());
+        boolean asks = !use.getWhole() || others.values().stream().anyMatch(other -> other.mayMissUs);
+        use.setAnswers(true).setAsksReceipt(asks);
+        if (asks) {
+            others.values().forEach(other -> other.onAsked(env.nanos()));
+            receipts.setBy(env.nanos() + RECEIPT_NANOS);
+        }
         var message = SpaceMessage.newBuilder().setUse(use);
         var probe = SpaceMessage.newBuilder().setUse(use.clearSpaces().clearWhole());
-        Set<String> beyond = Maps.filterValues(others, other -> (other.unheard || other.missesUs) && mail.hasBroker())
+        Set<String> beyond = Maps.filterValues(
+                        others, other -> (other.unheard || other.missesUs || other.mayMissUs) && mail.hasBroker())
                 .keySet();
         others.keySet().forEach(node -> mail.toGateway(node, beyond.contains(node) ? probe : message));
         if (!beyond.isEmpty()) {

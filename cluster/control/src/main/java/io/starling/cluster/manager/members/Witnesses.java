@@ -20,6 +20,16 @@ public final class Witnesses {
 
     private Witnesses() {}
 
+    /** The nodes that have regions, if a gateway can afford to ping them all. Else none. */
+    public static List<String> hostsOf(Configuration configuration) {
+        List<String> hosts = configuration.regions().stream()
+                .map(region -> region.getRegion().getOwner().getNode())
+                .distinct()
+                .limit(MOST + 1)
+                .toList();
+        return hosts.size() > MOST ? List.of() : hosts;
+    }
+
     /** Each zone has its share of a sample. A join or a loss changes little, since each new witness costs connections. */
     public static List<String> among(Collection<NodeRecord> members) {
         List<Ranked> ranked = new ArrayList<>();
