@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReadyMembers {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final byte[] NO_BYTES = {};
+
     private static final int REPORTED = 0;
 
     /** The place follows it. */
@@ -60,6 +62,11 @@ public final class ReadyMembers {
 
     private final ByteBuilder made = new ByteBuilder();
     private final MemberFields fields = new MemberFields();
+
+    /** Keeps no hold on the array that the last member lay in. */
+    public void letGo() {
+        fields.read(NO_BYTES, 0, 0);
+    }
 
     public byte[] entered(PackedMember member, boolean measured) {
         fields.read(member);

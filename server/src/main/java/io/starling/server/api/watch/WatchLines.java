@@ -35,6 +35,7 @@ final class WatchLines {
     /** Results are counted against the memory in steps of this, and at the end of each round. */
     private static final long UNCOUNTED_BYTES = 64 << 10;
 
+    private static final byte[] NO_BYTES = {};
     private static final byte[] QUERY = ascii("{\"query\":");
     private static final byte[] VERSION = ascii(",\"version\":");
     private static final byte[] ACCEPTED = ascii(",\"accepted\":true}\n");
@@ -123,6 +124,17 @@ final class WatchLines {
 
     /** Writes what the frames say. Throws a {@link Refusal}, between two lines, when the results do not fit. */
     void write(Frames frames, LineOutput output) throws IOException {
+        try {
+            tell(frames, output);
+        } finally {
+            // Or the readers would keep the frames' array after it has been given up, and is no longer counted.
+            packed.open(NO_BYTES, 0, 0);
+            change.open(NO_BYTES, 0, 0, 0);
+            ready.letGo();
+        }
+    }
+
+    private void tell(Frames frames, LineOutput output) throws IOException {
         takeUnanswerableSteps(output);
         int lastProgress = frames.size() - 1;
         while (lastProgress > 0 && !hasProgress(frames.open(lastProgress))) {

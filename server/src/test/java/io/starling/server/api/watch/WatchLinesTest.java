@@ -15,12 +15,14 @@ import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.guard.Budget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -84,6 +86,27 @@ class WatchLinesTest {
                         .isTrue();
             }
         }
+    }
+
+    @Test
+    void framesThatHaveBeenWrittenAreLetGo() throws IOException {
+        var lines = new WatchLines(new Budget("", 1 << 30).open());
+        lines.expect(new WatchLines.Watched(new HeldResult.Wishes("city", null, false, true, true, false, true)));
+        var frames = new Frames();
+        frames.add(
+                PackedResults.pack(WatchFrame.newBuilder()
+                                .addResults(Result.newBuilder().setChange(change(new HashMap<>(), new Random(1), 5000)))
+                                .addReceipts(Receipt.getDefaultInstance()))
+                        .toByteString(),
+                Subscriber.NO_DEADLINE);
+        var array = new WeakReference<>(frames.open(0).bytes());
+
+        lines.write(frames, new LineOutput((piece, length) -> {}));
+        frames.clear();
+        System.gc();
+
+        assertThat(array.refersTo(null)).isTrue();
+        assertThat(lines.heldBytes()).isPositive();
     }
 
     private Change change(Map<String, Member> members, Random random, int ids) {
