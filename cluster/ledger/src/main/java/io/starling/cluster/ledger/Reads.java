@@ -41,7 +41,10 @@ final class Reads {
     /** Each export holds a copy of each record that changes while it runs. */
     private static final int ROOM_PER_CHEAP_EXPORT = 100;
 
-    private static final int MOST_EXPORTS = 2;
+    private static final int USUAL_EXPORTS = 2;
+
+    /** Those beyond the usual are kept for spaces that have none. The exports of all spaces at once count as one space's. */
+    private static final int MOST_EXPORTS = 16;
 
     private static final long EXPORT_ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int SLICE_OBJECTS = 2048;
@@ -185,8 +188,8 @@ final class Reads {
     }
 
     private void hold(ExportAsk ask, ExportResult.Builder result) {
-        if (exports.size() >= MOST_EXPORTS && !exports.containsKey(ask.getToken())) {
-            result.setFailure(Exports.BUSY + MOST_EXPORTS + " exports");
+        if (!exports.containsKey(ask.getToken()) && !hasRoomFor(ask)) {
+            result.setFailure(Exports.BUSY + exports.size() + " exports");
             return;
         }
         Export export = exports.computeIfAbsent(ask.getToken(), token -> new Export(ask));
@@ -198,6 +201,12 @@ final class Reads {
                 result.setFailure("it does not have shard " + shard + " at the export's snapshot");
             }
         }
+    }
+
+    private boolean hasRoomFor(ExportAsk ask) {
+        boolean spaceHasOne = exports.values().stream()
+                .anyMatch(each -> each.hold.hasSpace() == ask.hasSpace() && each.hold.getSpace() == ask.getSpace());
+        return exports.size() < (spaceHasOne ? USUAL_EXPORTS : MOST_EXPORTS);
     }
 
     private void fetch(ExportAsk ask, ExportResult.Builder result) {

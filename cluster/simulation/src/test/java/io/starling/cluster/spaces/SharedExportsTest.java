@@ -11,13 +11,11 @@ import io.starling.cluster.port.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedExportsTest extends ThreeNodes {
     private static final String BEGUN = "begun";
 
     @Test
-    @ExpectedToFail(value = "K153: no space has a share of a node's exports", withExceptions = AssertionError.class)
     void oneSpacesSlowBackupsKeepOutNoOthers() {
         put(named("couriers"));
         checkState(nodes.place("a", 1) == Outcome.APPLIED);
@@ -25,7 +23,8 @@ class SharedExportsTest extends ThreeNodes {
             checkState(beginExport("default").equals(BEGUN));
         }
 
-        assertThat(beginExport("couriers")).doesNotContain(Exports.BUSY);
+        assertThat(beginExport("couriers")).isEqualTo(BEGUN);
+        assertThat(beginExport("default")).contains(Exports.BUSY);
     }
 
     /** Reads no further than the first part. Returns the refusal, if there is one. */
