@@ -10,7 +10,6 @@ import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayMemoryTest {
     private static final int MIDDLE = Town.STEPS * Town.STEP_E7 / 2;
@@ -30,7 +29,6 @@ final class GatewayMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A nearest query is let in as if it had one part", withExceptions = AssertionError.class)
     void aBurstOfQueriesThatGrowEndsNoStream() {
         Rig rig = new Rig(1, 10, 4 << 20);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
@@ -40,7 +38,13 @@ final class GatewayMemoryTest {
         }
         rig.world.runFor(millis(500));
 
-        assertThat(subscriber.ending).doesNotContain("standing queries have reached their limit");
+        assertThat(subscriber.ending).isEmpty();
+
+        // Those that were set aside come back once they fit.
+        for (int i = 0; i < 400; i++) {
+            subscriber.unwatch("q" + i);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
     }
 
     @Test

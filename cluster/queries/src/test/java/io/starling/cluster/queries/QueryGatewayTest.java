@@ -706,7 +706,7 @@ final class QueryGatewayTest {
     }
 
     @Test
-    void queriesThatOutgrowTheHeapEndTheLargestStream() {
+    void queriesThatOutgrowTheHeapAreSetAside() {
         Rig rig = new Rig(9, OBJECTS, 16 << 20);
         CheckingSubscriber modest = new CheckingSubscriber(rig);
         modest.watch("q", nearest(0, 3), false, 0);
@@ -715,7 +715,9 @@ final class QueryGatewayTest {
             greedy.watch("q" + i, nearest(i, 1000), false, 0); // Each comes to need all four regions.
         }
         rig.world.runFor(millis(500));
-        assertThat(greedy.ending).contains("limit of 4 MiB");
+        assertThat(greedy.ending).isEmpty();
+        assertThat(greedy.allFresh()).isFalse();
+        assertThat(rig.world.node(Rig.GATEWAY).room().usedBytes()).isLessThan(6 << 20);
         assertThat(modest.ending).isEmpty();
         assertThat(modest.allFresh()).isTrue();
     }

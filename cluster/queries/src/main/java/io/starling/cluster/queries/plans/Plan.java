@@ -102,7 +102,7 @@ public abstract class Plan {
 
     int seat;
 
-    /** It has left a mirror, and has yet to find room for its parts. It keeps that for one meanwhile. */
+    /** It has left a mirror or outgrown the room, and has yet to find room for its parts. It keeps that for one meanwhile. */
     boolean homeless;
 
     /** How far a nearest query's boxes were chosen to reach, and how far they should if it were placed now. */

@@ -164,6 +164,16 @@ public final class Plans implements Hosts.Listener {
         close(plan);
     }
 
+    /** Sets a nearest query aside if it has grown beyond the one part for which it was let in. It comes back once its parts fit. */
+    public boolean takeBackGrowth(Plan plan) {
+        if (!plan.search.isNearest() || plan.parts <= 1 || !publisher.interrupt(plan, Upset.RESTED)) {
+            return false;
+        }
+        plan.homeless = true;
+        resting.setAsideForMemory(plan, env.nanos());
+        return true;
+    }
+
     /** Gives a nearest query or a circle a new place. Its reader's result holds until the reset that follows. */
     public void recentre(Plan plan, int lonE7, int latE7) {
         publisher.pause(plan);

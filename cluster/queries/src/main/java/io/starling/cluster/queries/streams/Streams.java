@@ -167,9 +167,23 @@ public final class Streams {
             }
         }
         if (watches.room.isOverdrawn() && closing.isEmpty() && !open.isEmpty()) {
-            end(Collections.max(open, Comparator.comparingLong(WatchStream::bytes)), watches.lackOfMemory());
+            shrink(Collections.max(open, Comparator.comparingLong(WatchStream::bytes)));
         }
         return !ready.isEmpty() || !closing.isEmpty();
+    }
+
+    /** Queries that have grown since they were let in are set aside, newest first. A stream that has none is ended. */
+    private void shrink(WatchStream stream) {
+        int done = 0;
+        for (int number = stream.numbers() - 1;
+                number >= 0 && done < WORK_PER_TURN && !watches.room.fits(QueryRoom.LARGE_BYTES);
+                number--) {
+            StandingQuery query = stream.running(number);
+            done += query != null && plans.takeBackGrowth(query) ? query.weight() : 0;
+        }
+        if (done == 0) {
+            end(stream, watches.lackOfMemory());
+        }
     }
 
     /** Sends frames to the streams that have results and wait for none of their own hosts. */
