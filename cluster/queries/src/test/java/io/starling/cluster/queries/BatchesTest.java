@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.Query;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
+import io.starling.model.SpacePrefix;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +74,29 @@ class BatchesTest {
         assertThat(callers.outcomes).hasSize(3 + 2).allMatch(reason -> reason.contains("its limit"));
         assertThat(rig.world.node(Rig.GATEWAY).room().usedBytes() - chargedBefore)
                 .isGreaterThan(70_000L * 500);
+    }
+
+    @Test
+    void aSpaceThatAsksLittleIsLetInThoughAnotherIsAtTheLimits() {
+        Query small = Callers.nearest(0, 1);
+        List<String> refusals = new ArrayList<>();
+        for (int caller = 0; caller < 5; caller++) {
+            rig.gateway.queryAll(Collections.nCopies(10_000, small), Reply.of(all -> {}, refusals::add));
+        }
+        for (int caller = 0; caller < 20_000; caller++) {
+            rig.gateway.query(small, Reply.of(one -> {}, refusals::add));
+        }
+        Query ofNeighbour = SpacePrefix.query(1, small);
+
+        rig.gateway.queryAll(List.of(ofNeighbour), Reply.of(all -> {}, refusals::add));
+        for (int caller = 0; caller < 200; caller++) {
+            rig.gateway.query(ofNeighbour, Reply.of(one -> {}, refusals::add));
+        }
+        assertThat(refusals).isEmpty();
+
+        rig.gateway.query(ofNeighbour, Reply.of(one -> {}, refusals::add));
+        rig.gateway.query(small, Reply.of(one -> {}, refusals::add));
+        assertThat(refusals).hasSize(2).allMatch(reason -> reason.contains("its limit"));
     }
 
     /** The gateway is never without an area that waits for its first result. Only a batch refers to its reply. */

@@ -61,9 +61,6 @@ final class HostMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "other-11: a one-shot query waits behind large ones that came before it",
-            withExceptions = AssertionError.class)
     void aSmallOneShotQueryDoesNotWaitBehindLargeOnes() {
         Rig rig = withLongTags();
         Callers heavy = new Callers();

@@ -26,9 +26,13 @@ public final class Commons {
         STREAMS,
         STANDING_QUERIES,
         OPERATION_BYTES,
-        ONE_SHOTS,
-        QUERIES_IN_BATCHES,
         ASKERS_OF_FIRST_RESULTS
+    }
+
+    /** What is counted for each space too. */
+    public enum Calls {
+        ONE_SHOTS,
+        QUERIES_IN_BATCHES
     }
 
     /** What fills and empties too often for that. */
@@ -43,6 +47,7 @@ public final class Commons {
         final Atlas atlas = new Atlas();
         final Map<Room, SharedRoom.Family> rooms = new ConcurrentHashMap<>();
         final Map<Count, AtomicLong> counts = new ConcurrentHashMap<>();
+        final Map<Calls, SharedCount> calls = new ConcurrentHashMap<>();
         final Map<Buffer, AtomicLongArray> buffers = new ConcurrentHashMap<>();
         final Map<String, AtomicLongArray> startsByHost = new ConcurrentHashMap<>();
         final Map<Integer, AtomicLongArray> guessesBySize = new ConcurrentHashMap<>();
@@ -91,6 +96,10 @@ public final class Commons {
 
     public AtomicLong count(Count use) {
         return accounts.counts.computeIfAbsent(use, first -> new AtomicLong());
+    }
+
+    public SharedCount count(Calls use, int most) {
+        return accounts.calls.computeIfAbsent(use, first -> new SharedCount(most));
     }
 
     public Share share(Buffer use, long limitBytes) {

@@ -7,14 +7,15 @@ import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.limits.SharedCount;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.timeline.Timeline;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** Admits, starts and answers a gateway's batches of queries. */
@@ -35,13 +36,13 @@ public final class Batches {
     private final List<Batch> pending = new ArrayList<>();
 
     /** In the batches of the whole gateway. */
-    private final AtomicLong queries;
+    private final SharedCount queries;
 
     /** Looking for the largest reads all queries, so newcomers get one look in a turn. */
     private boolean lookedForRoom;
 
     public Batches(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, OneShots singles, Commons commons) {
-        queries = commons.count(Commons.Count.QUERIES_IN_BATCHES);
+        queries = commons.count(Commons.Calls.QUERIES_IN_BATCHES, MOST_QUERIES);
         this.env = env;
         this.timeline = timeline;
         this.barrier = barrier;
@@ -60,14 +61,15 @@ public final class Batches {
     public Optional<Runnable> admit(List<Query> asked, Reply<List<Answers>> reply, long arrivedNanos) {
         List<Request> requests = new ArrayList<>();
         long bytes = 0;
-        boolean tooMany = queries.addAndGet(asked.size()) > MOST_QUERIES;
+        int space = SpacePrefix.spaceOf(asked.get(0).getFilter());
+        boolean tooMany = !queries.add(space, asked.size());
         try {
             while (!tooMany && requests.size() < asked.size() && singles.mayWait(bytes)) {
                 requests.add(plans.searches.of(asked.get(requests.size()), true));
                 bytes += requests.get(requests.size() - 1).search().heapBytes();
             }
         } finally {
-            queries.addAndGet(requests.size() < asked.size() ? -asked.size() : 0);
+            queries.giveBack(space, requests.size() < asked.size() ? asked.size() : 0);
         }
         if (requests.size() < asked.size()) {
             reply.unavailable(
@@ -196,7 +198,7 @@ public final class Batches {
     private void finish(Batch batch) {
         batch.queries.forEach(plans::close);
         batch.drop();
-        queries.addAndGet(-batch.queries.size());
+        queries.giveBack(batch.queries.get(0).request.search().space, batch.queries.size());
         pending.remove(batch);
     }
 

@@ -16,7 +16,7 @@ final class OneShot extends Plan {
     final long arrivedNanos;
     final List<AnswerParts.Piece> changes = new ArrayList<>(1);
 
-    /** When it arrived, or last had a piece that took it further than any try before. */
+    /** When it arrived, had its turn, or last had a piece that took it further than any try before. */
     long advancedNanos;
 
     long mostPiecesBytes;
@@ -32,6 +32,9 @@ final class OneShot extends Plan {
 
     /** Why it can have no answer, if that is so. */
     String failure = "";
+
+    /** Whether it waits among the {@link LargeStarts}. */
+    boolean awaitsTurn;
 
     private final OneShots all;
     private int restarts;

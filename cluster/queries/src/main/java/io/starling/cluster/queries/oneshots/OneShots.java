@@ -6,6 +6,7 @@ import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.limits.Commons;
+import io.starling.cluster.queries.limits.SharedCount;
 import io.starling.cluster.queries.limits.SharedRoom;
 import io.starling.cluster.queries.plans.Audience;
 import io.starling.cluster.queries.plans.FirstResultPace;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 
 /**
@@ -41,18 +41,23 @@ public final class OneShots implements Audience {
     static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long BYTES_PER_SECOND = 128 << 20;
 
+    private static final String NO_ANSWER = "The query's regions did not answer in time. Try again.";
+    private static final String NO_TURN =
+            "The query has waited too long behind its space's other large ones. Try again soon, or ask for less.";
+
     private final Env env;
     private final Timeline timeline;
     private final ReadBarrier barrier;
     private final Plans plans;
     private final SharedRoom room;
-    private final AtomicLong pendingOfNode;
+    private final SharedCount pendingOfNode;
     private final FirstResultPace pace;
     private final Touched touched = new Touched();
     private final DoubleConsumer seconds;
     private final DoubleConsumer failures;
     private final Set<OneShot> pending = new LinkedHashSet<>();
     private final List<OneShot> unstarted = new ArrayList<>();
+    private final LargeStarts large = new LargeStarts(shot -> !pending.contains(shot));
     private final ArrayDeque<OneShot> awaitingBarrier = new ArrayDeque<>();
     private final ArrayDeque<OneShot> decided = new ArrayDeque<>();
     private final List<OneShot> awaitingLists = new ArrayList<>();
@@ -66,7 +71,7 @@ public final class OneShots implements Audience {
         this.barrier = barrier;
         this.plans = plans;
         room = commons.room(Commons.Room.ONE_SHOTS, env.room(), HEAP_PARTS);
-        pendingOfNode = commons.count(Commons.Count.ONE_SHOTS);
+        pendingOfNode = commons.count(Commons.Calls.ONE_SHOTS, MOST_PENDING);
         pace = new FirstResultPace(env.nanos());
         seconds = env.meters().histogram("one_shot_seconds", "From a one-shot query's arrival to its answer.");
         failures = env.meters().counter("one_shots_refused_total", "One-shot queries that got no answer.");
@@ -82,12 +87,12 @@ public final class OneShots implements Audience {
      */
     public OptionalLong admit(Request request, Reply<Answers> reply) {
         long bytes = request.search().heapBytes();
-        boolean tooMany = pendingOfNode.incrementAndGet() > MOST_PENDING;
+        boolean tooMany = !pendingOfNode.add(request.search().space, 1);
         if (!tooMany && mayWait(bytes)) {
             room.charge(bytes);
             return OptionalLong.of(bytes);
         }
-        pendingOfNode.decrementAndGet();
+        pendingOfNode.giveBack(request.search().space, 1);
         failures.accept(1);
         reply.unavailable(
                 tooMany
@@ -108,13 +113,22 @@ public final class OneShots implements Audience {
         pending.add(shot);
         if (refusal.isPresent()) {
             fail(shot, refusal.get());
-        } else if (!room.fits(bytes)) {
+        } else if (!room.fits(bytes) && !mayOverdraw(request.search().space, bytes)) {
             fail(shot, lackOfMemory());
         } else {
             hold(shot, bytes);
-            unstarted.add(shot);
             awaitingBarrier.add(shot);
+            if (LargeStarts.isLarge(shot)) {
+                large.add(shot);
+            } else {
+                unstarted.add(shot);
+            }
         }
+    }
+
+    /** Many ordinary queries can fill the room too. They must not keep out those of a space that asks little. */
+    private boolean mayOverdraw(int space, long bytes) {
+        return bytes <= Math.min(QueryRoom.LARGE_BYTES, room.spareBytes(false)) && pendingOfNode.hasFew(space);
     }
 
     public void onCut() {
@@ -128,6 +142,7 @@ public final class OneShots implements Audience {
             decided.add(shot);
         }
         reply();
+        large.take(env.nanos(), unstarted::add);
         for (OneShot shot : unstarted) {
             if (pending.contains(shot)) {
                 shot.clear();
@@ -180,9 +195,10 @@ public final class OneShots implements Audience {
             if (shot.reply.isAbandoned()) {
                 finish(shot);
             } else if (refusal.isPresent() || now - shot.advancedNanos > PATIENCE_NANOS) {
-                fail(shot, refusal.orElse("The query's regions did not answer in time. Try again."));
+                fail(shot, refusal.orElse(shot.awaitsTurn ? NO_TURN : NO_ANSWER));
             }
         }
+        large.tidy();
         unstarted.removeIf(shot -> !pending.contains(shot));
         awaitingBarrier.removeIf(shot -> !pending.contains(shot));
     }
@@ -263,7 +279,7 @@ public final class OneShots implements Audience {
         shot.changes.clear(); // It may stay in a queue for a while.
         hold(shot, -shot.heldBytes);
         boolean wasPending = pending.remove(shot);
-        pendingOfNode.addAndGet(wasPending ? -1 : 0);
+        pendingOfNode.giveBack(shot.request.search().space, wasPending ? 1 : 0);
         return wasPending;
     }
 
