@@ -28,6 +28,7 @@ public final class BadLines {
                 throw Refusal.unavailable("this node is at its limit of " + Workers.BAD_BODIES
                         + " bodies with many invalid lines; send a few lines to see their errors");
             }
+            Workers.endTurn(); // A chunk of them takes too long for an ordinary turn.
         }
     }
 

@@ -53,6 +53,9 @@ public final class Exchange implements Budget.Holder {
     /** The buffer of a worker that writes an answer of several pieces. It counts until the exchange ends. */
     private static final int LONG_ANSWER_BYTES = 2 * LineOutput.PIECE_BYTES;
 
+    /** So much of a body is worked through in one turn on a worker, while others wait. */
+    private static final int TURN_BYTES = 2 * LIGHT_BYTES;
+
     private static final byte[] END = new byte[0];
     private static final Task NOTHING = () -> {};
     private static final long DROP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -108,7 +111,7 @@ public final class Exchange implements Budget.Holder {
         this.workers = workers;
         memory = budget.open(this);
         chunks = new BodyQueue(channel, memory, changed);
-        lane = new Lane(channel, workers, this::isHeavy);
+        lane = new Lane(channel, task -> onWorker(kind(), task), this::isHeavy);
         response = new Response(channel, request, memory, () -> onRoom.run(), () -> {
             sent = true;
             changed.run();
@@ -143,6 +146,23 @@ public final class Exchange implements Budget.Holder {
                 chunks.abandon(this::drop); // Or they would hold the time back until the caller has read the response.
             }
         });
+    }
+
+    /** Runs a task beside the lane, in a turn of its space's. What the exchange holds stays counted until then. */
+    public void onWorker(Workers.Kind kind, Runnable task) {
+        Scope known = scope;
+        memory.pin();
+        workers.execute(known == null ? Workers.Line.COMMON : new Workers.Line(known.space, kind), () -> {
+            try {
+                task.run();
+            } finally {
+                memory.unpin();
+            }
+        });
+    }
+
+    private Workers.Kind kind() {
+        return writer != null && writer.isLive() ? Workers.Kind.WRITES : Workers.Kind.CALLS;
     }
 
     /** From the next task on, all run on workers. */
@@ -318,7 +338,7 @@ public final class Exchange implements Budget.Holder {
 
     /** For a worker. Makes a message that may be large in its turn, counts it for as long as the response takes, and writes it. */
     public void answerWith(Supplier<Message> making) throws IOException {
-        Message message = workers.inTurn(() -> isGone() ? Empty.getDefaultInstance() : making.get());
+        Message message = workers.make(() -> isGone() ? Empty.getDefaultInstance() : making.get());
         // An ordinary status is given however full the memory is, since that is when it is needed.
         if (message.getSerializedSize() > LIGHT_BYTES
                 && !memory.shareAnswer(message, (long) PARSED_TIMES * message.getSerializedSize())) {
@@ -334,20 +354,14 @@ public final class Exchange implements Budget.Holder {
 
     /** Writes the whole response. */
     public void answer(Use<LineOutput> writer) throws IOException {
-        try (Workers.AnswerTurn turn = workers.answerTurn()) {
-            LineOutput output = new LineOutput((piece, length) -> {
-                turn.end();
-                if (!response.isStarted()) {
-                    memory.add(LONG_ANSWER_BYTES);
-                }
-                response.send(piece, length);
-                if (!channel.eventLoop().inEventLoop()) {
-                    turn.await();
-                }
-            });
-            writer.accept(output);
-            output.finish(response::end);
-        }
+        LineOutput output = new LineOutput((piece, length) -> {
+            if (!response.isStarted()) {
+                memory.add(LONG_ANSWER_BYTES);
+            }
+            response.send(piece, length);
+        });
+        writer.accept(output);
+        output.finish(response::end);
     }
 
     /** Runs a task here, and turns what it throws into a response. */
@@ -409,23 +423,30 @@ public final class Exchange implements Budget.Holder {
             openWrites = null;
             stopped = true;
         }
+        long fedBytes = 0;
+        boolean givesWay = false;
         do {
             BodyQueue.Chunk chunk;
-            while ((body == null || body.hungry()) && !isDone() && (chunk = chunks.take()) != null) {
+            while (!givesWay && (body == null || body.hungry()) && !isDone() && (chunk = chunks.take()) != null) {
+                fedBytes += chunk.bytes().length;
                 if (body != null && !stopped) {
                     pass(chunk, body);
                 } else {
                     drop(chunk);
                 }
+                givesWay = fedBytes >= TURN_BYTES && Workers.shouldGiveWay();
             }
             if (body != null && !response.isEnded()) {
                 body.lull();
             }
             chunks.onHanded();
-        } while (body != null && !isDone() && body.hungry() && !chunks.isEmpty());
+        } while (!givesWay && body != null && !isDone() && body.hungry() && !chunks.isEmpty());
+        if (givesWay) {
+            run(NOTHING);
+        }
         if (body != null) {
             // The time for which the node took nothing is not the caller's.
-            hungrySince = body.hungry() ? Math.min(hungrySince, memory.nanos()) : Budget.NOT_WAITING;
+            hungrySince = body.hungry() && !givesWay ? Math.min(hungrySince, memory.nanos()) : Budget.NOT_WAITING;
             lineAwaitedSince = Math.max(hungrySince, body.begunNanos());
         }
     }

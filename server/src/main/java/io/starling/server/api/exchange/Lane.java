@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one exchange's tasks, one at a time and in order. While they are light it does so on the connection's event loop,
- * since waking another thread would cost more than they do. Otherwise it holds a worker for as long as it has tasks.
+ * since waking another thread would cost more than they do. Otherwise they take turns on the workers.
  */
 final class Lane implements Executor {
     private final Connection connection;
@@ -65,7 +66,15 @@ final class Lane implements Executor {
     private void runOnWorker() {
         for (Runnable task = next(); task != null; task = next()) {
             task.run();
+            if (Workers.shouldGiveWay() && hasTasks()) {
+                workers.execute(this::runOnWorker);
+                return;
+            }
         }
+    }
+
+    private synchronized boolean hasTasks() {
+        return !tasks.isEmpty();
     }
 
     private synchronized @Nullable Runnable next() {

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -175,6 +176,9 @@ public final class Response {
             awaitRoom();
         }
         sendNow(piece, length, lastLook);
+        if (length >= LineOutput.PIECE_BYTES) {
+            Workers.giveWay(); // More follows a full piece.
+        }
     }
 
     /** For a caller that must never wait. */
@@ -251,6 +255,7 @@ public final class Response {
 
     private synchronized void awaitRoom() throws IOException {
         while (!hasRoom()) {
+            Workers.endTurn();
             try {
                 wait();
             } catch (InterruptedException interrupted) {

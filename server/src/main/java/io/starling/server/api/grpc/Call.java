@@ -216,8 +216,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Ends the call with one message that may be large. It is made and encoded on a worker, in its turn. */
     final void answerWith(Supplier<MessageLite> making) {
         onWorker(() -> {
-            ByteString message = workers.inTurn(
-                    () -> closed ? ByteString.EMPTY : making.get().toByteString());
+            ByteString message =
+                    workers.make(() -> closed ? ByteString.EMPTY : making.get().toByteString());
             if (message.size() <= TRANSPORT_BYTES || memory.addAnswer(message.size())) {
                 send(message);
                 finish();
@@ -227,10 +227,15 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         });
     }
 
+    /** The line of its space in which its tasks wait for a worker. */
+    Workers.Kind kind() {
+        return Workers.Kind.CALLS;
+    }
+
     /** What the task holds stays counted until it returns, even if the call ends meanwhile. */
     final void onWorker(Runnable task) {
         memory.pin();
-        workers.execute(() -> {
+        workers.execute(new Workers.Line(scope.space, kind()), () -> {
             try {
                 task.run();
             } finally {

@@ -39,7 +39,7 @@ final class ExportCall extends SingleCall<ExportRequest> {
     void drained() {
         WritePort.Export open = export;
         if (open != null && !isClosed() && waitingBytes() == 0 && wantsPart.getAndSet(false)) {
-            open.next(reply(part -> workers.execute(() -> sendPart(part))));
+            open.next(reply(part -> onWorker(() -> sendPart(part))));
         }
     }
 

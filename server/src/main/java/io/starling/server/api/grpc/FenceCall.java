@@ -106,7 +106,7 @@ final class FenceCall<T> extends SingleCall<T> {
     }
 
     private void sendAll(Iterator<FenceMembers> parts) {
-        send(workers.inTurn(() -> parts.next().toByteString()));
+        send(parts.next());
         withRoom(parts.hasNext() ? () -> sendAll(parts) : this::finish);
     }
 

@@ -8,6 +8,7 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.model.QueryRules;
 import io.starling.server.api.guard.QueryBatch;
+import io.starling.server.api.guard.Workers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -55,7 +56,7 @@ final class QueryCall<T> extends SingleCall<T> {
         return reply(value -> {
             Answers answer = parts.apply(value);
             if (memory.addAnswer(answer.heldBytes())) {
-                assembler.execute(() -> sendSome(answer, false));
+                assembler.execute(() -> sendSome(answer));
             } else {
                 fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
             }
@@ -66,7 +67,7 @@ final class QueryCall<T> extends SingleCall<T> {
     void drained() {
         Answers parts = waitingBytes() == 0 ? paused.getAndSet(null) : null;
         if (parts != null) {
-            onWorker(() -> sendSome(parts, true));
+            onWorker(() -> sendSome(parts));
         }
     }
 
@@ -75,10 +76,10 @@ final class QueryCall<T> extends SingleCall<T> {
         paused.set(null);
     }
 
-    /** Assembles parts only as fast as the client takes them. The first waits for no turn, and a small answer has no other. */
-    private void sendSome(Answers parts, boolean begun) {
-        for (boolean first = !begun; parts.hasNext() && !isClosed(); first = false) {
-            if (waitingBytes() > 0) {
+    /** Assembles parts only as fast as the client takes them, and in turns with other callers. */
+    private void sendSome(Answers parts) {
+        for (boolean first = true; parts.hasNext() && !isClosed(); first = false) {
+            if (waitingBytes() > 0 || (!first && Workers.shouldGiveWay())) {
                 paused.set(parts);
                 if (isClosed()) {
                     dropAnswer();
@@ -86,7 +87,7 @@ final class QueryCall<T> extends SingleCall<T> {
                 drained();
                 return;
             }
-            send(first ? parts.next() : workers.inTurn(parts::next));
+            send(parts.next());
         }
         finish();
     }

@@ -18,6 +18,7 @@ import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.StuckSender;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.OwnWait;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
@@ -145,6 +146,11 @@ final class WriteCall extends RepliedCall<Writes> {
         }
         byte[] bytes = stream.readAllBytes();
         return new Writes(bytes, bytes.length);
+    }
+
+    @Override
+    Workers.Kind kind() {
+        return writer.isLive() ? Workers.Kind.WRITES : Workers.Kind.CALLS;
     }
 
     @Override

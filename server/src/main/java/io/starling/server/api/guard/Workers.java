@@ -1,6 +1,8 @@
 package io.starling.server.api.guard;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
@@ -9,7 +11,13 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Threads for work that would hold up an event loop or an actor. Each task starts at once, since one may wait long. */
+/**
+ * Threads for work that would hold up an event loop or an actor. Callers' tasks take {@link Turns} at the node's cores, or their
+ * threads would outnumber the actors' at the scheduler. One that waits for its turn has no thread.
+ *
+ * <p>A turn should last a few milliseconds. A longer task {@linkplain #giveWay gives way} between its pieces, or is
+ * {@linkplain #parse parsed} in a turn of another kind. One that waits for anything must {@link #endTurn} first.
+ */
 public final class Workers implements Executor, AutoCloseable {
     /** How many bodies with many bad lines are read at a time. */
     public static final int BAD_BODIES = 16;
@@ -19,6 +27,33 @@ public final class Workers implements Executor, AutoCloseable {
 
     /** More than this is never parsed on an event loop. */
     private static final int LIGHT_BYTES = 64 << 10;
+
+    /** The caller's task that the thread runs. */
+    private static final FastThreadLocal<Shift> SHIFT = new FastThreadLocal<>();
+
+    /** A space has a line for each, so that its heavy calls hold up neither its writes nor its results. */
+    public enum Kind {
+        WRITES,
+        RESULTS,
+        CALLS
+    }
+
+    /** Each line gets as many turns as any other, however many wait in it. */
+    public record Line(String space, Kind kind) {
+        /** For work whose space is not known. */
+        public static final Line COMMON = new Line("", Kind.CALLS);
+    }
+
+    private static final class Shift {
+        final Turns turns;
+        final Line line;
+        boolean hasTurn = true;
+
+        Shift(Turns turns, Line line) {
+            this.turns = turns;
+            this.line = line;
+        }
+    }
 
     public final Semaphore turnsForBadLines = new Semaphore(BAD_BODIES);
 
@@ -32,25 +67,70 @@ public final class Workers implements Executor, AutoCloseable {
             new DefaultThreadFactory("api", true),
             new ThreadPoolExecutor.DiscardPolicy());
 
-    private final Semaphore heavyTurns;
+    private final Turns shortTurns;
+    private final Turns heavyTurns;
 
     /** For the inputs in between, which should not wait behind heavy ones. */
-    private final Semaphore middleTurns;
+    private final Turns middleTurns;
 
-    private final Semaphore answerTurns;
-    private final Semaphore scrapeTurn = new Semaphore(1, true);
-    private final Semaphore onlyTurn = new Semaphore(1, true);
+    private final Turns scrapeTurn = new Turns(1);
+    private final Turns onlyTurn = new Turns(1);
 
-    /** @param heavyAtOnce how many large inputs may be parsed at a time, and how many long answers made */
+    /** @param heavyAtOnce how many large inputs may be parsed at a time */
     public Workers(int heavyAtOnce) {
-        heavyTurns = new Semaphore(heavyAtOnce, true);
-        middleTurns = new Semaphore(heavyAtOnce, true);
-        answerTurns = new Semaphore(heavyAtOnce, true);
+        this(heavyAtOnce, Math.max(2, Runtime.getRuntime().availableProcessors()));
     }
 
+    Workers(int heavyAtOnce, int tasksAtOnce) {
+        shortTurns = new Turns(tasksAtOnce);
+        heavyTurns = new Turns(heavyAtOnce);
+        middleTurns = new Turns(heavyAtOnce);
+    }
+
+    /** For the node's own tasks, which start at once, and may wait long. */
     @Override
     public void execute(Runnable task) {
         threads.execute(task);
+    }
+
+    /** Runs a caller's task in its turn. */
+    public void execute(Line line, Runnable task) {
+        shortTurns.ask(
+                line,
+                () -> threads.execute(() -> {
+                    SHIFT.set(new Shift(shortTurns, line));
+                    try {
+                        task.run();
+                    } finally {
+                        endTurn();
+                        SHIFT.remove();
+                    }
+                }));
+    }
+
+    /** Whether this thread's task should stop, and leave the rest to a new one. Never on an event loop. */
+    public static boolean shouldGiveWay() {
+        Shift shift = SHIFT.getIfExists();
+        return shift != null && (!shift.hasTurn || shift.turns.isWanted());
+    }
+
+    /** For a task that cannot stop, and so keeps its thread. It returns with a turn. No lock may be held. */
+    public static void giveWay() {
+        if (shouldGiveWay()) {
+            endTurn();
+            Shift shift = SHIFT.get();
+            shift.turns.await(shift.line);
+            shift.hasTurn = true;
+        }
+    }
+
+    /** Comes before this thread waits for a caller or a disk. Its task goes on without a turn until it next gives way. */
+    public static void endTurn() {
+        Shift shift = SHIFT.getIfExists();
+        if (shift != null && shift.hasTurn) {
+            shift.hasTurn = false;
+            shift.turns.end();
+        }
     }
 
     /** Runs the parsing of an input on the calling worker. A large one waits its turn, which bounds cores and heap. */
@@ -72,57 +152,32 @@ public final class Workers implements Executor, AutoCloseable {
         runInTurn(scrapeTurn, writing);
     }
 
-    /** For the calling worker, which makes one long answer. */
-    public AnswerTurn answerTurn() {
-        return new AnswerTurn();
+    /** The same for making a message that may be large. */
+    public <T> T make(Supplier<T> message) {
+        return inTurn(middleTurns, message);
     }
 
-    /** Makes one piece of a long answer on the calling worker, in its turn. */
-    public <T> T inTurn(Supplier<T> piece) {
-        try (AnswerTurn turn = answerTurn()) {
-            turn.await();
-            return piece.get();
-        }
+    private static void runInTurn(Turns turns, Runnable work) {
+        var unused = inTurn(turns, () -> {
+            work.run();
+            return true;
+        });
     }
 
-    /**
-     * Long answers take turns at a few cores, piece by piece. Otherwise their threads would outnumber the actors' at the
-     * scheduler. Whoever has a turn must end it before waiting for anything.
-     */
-    public final class AnswerTurn implements AutoCloseable {
-        private boolean held;
-
-        private AnswerTurn() {}
-
-        public void await() {
-            answerTurns.acquireUninterruptibly();
-            held = true;
-        }
-
-        public void end() {
-            if (held) {
-                held = false;
-                answerTurns.release();
-            }
-        }
-
-        @Override
-        public void close() {
-            end();
-        }
-    }
-
-    private static void runInTurn(Semaphore turns, Runnable parsing) {
-        turns.acquireUninterruptibly();
+    private static <T> T inTurn(Turns turns, Supplier<T> work) {
+        endTurn();
+        Shift shift = SHIFT.getIfExists();
+        turns.await(shift == null ? Line.COMMON : shift.line);
         try {
-            parsing.run();
+            return work.get();
         } finally {
-            turns.release();
+            turns.end();
         }
     }
 
     @Override
     public void close() {
         threads.shutdown();
+        List.of(shortTurns, heavyTurns, middleTurns, scrapeTurn, onlyTurn).forEach(Turns::close);
     }
 }

@@ -4,6 +4,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.disk.TempFolder;
 import java.io.EOFException;
@@ -39,6 +40,7 @@ final class Spool {
     }
 
     void add(byte[] piece, int length) throws IOException {
+        Workers.endTurn();
         refusal = disk.add(length) ? refusal : disk.refusal();
         try {
             if (file == null) {
@@ -73,6 +75,7 @@ final class Spool {
     /** Sends as much of the file as the socket has room for. */
     void pump() throws IOException {
         while (file != null && !isEmpty() && response.hasRoom()) {
+            Workers.endTurn();
             ByteBuffer piece = ByteBuffer.allocate((int) Math.min(LineOutput.PIECE_BYTES, writeAt - readAt));
             while (piece.hasRemaining()) {
                 if (file.read(piece, readAt + piece.position()) < 0) {

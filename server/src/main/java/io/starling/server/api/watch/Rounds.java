@@ -3,6 +3,7 @@ package io.starling.server.api.watch;
 import com.google.protobuf.ByteString;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.guard.Standstill;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
 import java.util.Objects;
@@ -161,7 +162,7 @@ final class Rounds {
         if (taken.bytes() + lines.stepBytes() + (taken.hasNews() ? lines.heldBytes() : 0) <= Exchange.LIGHT_BYTES) {
             round();
         } else {
-            exchange.workers.execute(round);
+            exchange.onWorker(Workers.Kind.RESULTS, round);
         }
     }
 
