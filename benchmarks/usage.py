@@ -1,5 +1,6 @@
 """What processes have used so far, as Linux and the nodes' metrics count it."""
 import collections
+import contextlib
 import os
 import pathlib
 import re
@@ -17,14 +18,20 @@ def nodes_in(folder: pathlib.Path) -> list[int]:
     return [int(pid.read_text()) for pid in sorted(folder.glob("node-*/pid"))]
 
 
+def times_in(folder: pathlib.Path) -> tuple[str, float, float]:
+    """A process's or thread's name, and its seconds of user and system time."""
+    name, rest = re.match(r"\d+ \((.*)\) (.*)", (folder / "stat").read_text()).groups()
+    user, system = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in rest.split()[11:13])
+    return name, user, system
+
+
 def threads_of(pids: list[int]) -> Iterator[tuple[pathlib.Path, str, float, float]]:
     """Each thread's folder, its kind, and its seconds of user and system time."""
     for task in (task for pid in pids for task in pathlib.Path(f"/proc/{pid}").glob("task/*")):
         try:
-            name, rest = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
+            name, user, system = times_in(task)
         except OSError:
             continue  # The thread has ended.
-        user, system = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in rest.split()[11:13])
         yield task, re.sub(r"[-#\d ]+", "", name)[:12], user, system
 
 
@@ -42,9 +49,13 @@ def of_threads(pids: list[int]) -> collections.Counter[tuple[str, str]]:
             queued = int((task / "schedstat").read_text().split()[1]) / 1e9 if HAS_SCHEDSTAT else 0
         except OSError:
             continue
+        used.update({(own, "user"): user, (own, "system"): system})
         for kind in ("all", own):
-            used.update({(kind, "user"): user, (kind, "system"): system, (kind, "wakes"): wakes,
-                         (kind, "queued"): queued})
+            used.update({(kind, "wakes"): wakes, (kind, "queued"): queued})
+    for pid in pids:  # Only a process's own count keeps the time of its threads that have ended.
+        with contextlib.suppress(OSError):
+            _, user, system = times_in(pathlib.Path(f"/proc/{pid}"))
+            used.update({("all", "user"): user, ("all", "system"): system})
     return used
 
 

@@ -72,7 +72,8 @@ public final class Figures {
                 .put("wrong", verdict.wrong())
                 .put("countFailed", verdict.countFailed());
         putJudgement(json);
-        ObjectNode oracle = json.putObject("oracle").put("fleetCounted", verdict.counted());
+        ObjectNode oracle =
+                json.putObject("oracle").put("fleetCounted", verdict.counted()).put("fleetMissed", verdict.missed());
         ObjectNode checked = oracle.putObject("checked");
         verdict.checkedByKind().forEach((kind, count) -> checked.put(kind.name(), count));
         ObjectNode wrong = oracle.putObject("wrong");

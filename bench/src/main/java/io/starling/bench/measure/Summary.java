@@ -51,6 +51,8 @@ public final class Summary {
             """;
     private static final String VERDICT =
             "Oracle        {/checked} answers checked, {/oracle/fleetCounted} objects counted, {/wrong} wrong";
+    private static final String MISSED =
+            ". The count is incomplete: {/oracle/fleetMissed} objects had expired, so no loss of theirs could be seen";
     private static final String COUNT_FAILED = ". FAILED: the fleet could not be counted";
 
     private Summary() {}
@@ -61,6 +63,7 @@ public final class Summary {
                 + (figures.has("overload") ? OVERLOAD : "")
                 + (figures.has("fences") ? FENCES : "")
                 + VERDICT
+                + (figures.at("/oracle/fleetMissed").asInt() > 0 ? MISSED : "")
                 + (figures.path("countFailed").asBoolean() ? COUNT_FAILED : "");
         return FIGURE.matcher(template)
                 .replaceAll(match -> Matcher.quoteReplacement(inWords(figures.at(match.group(1)))));

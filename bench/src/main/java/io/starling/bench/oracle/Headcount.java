@@ -172,16 +172,21 @@ public final class Headcount {
         return census.setStamps(ByteString.copyFrom(stamps)).build();
     }
 
-    /** Holds a count against the acknowledgements, and returns how many objects it found. */
-    static int judge(Census census, AckLog log, MarkLog marks, Consumer<String> lostWrites) {
+    /** As in {@link Verdict}. */
+    record Tally(int found, int missed) {}
+
+    /** Holds a count against the acknowledgements. */
+    static Tally judge(Census census, AckLog log, MarkLog marks, Consumer<String> lostWrites) {
         History history = log.between(census.getEarliest(), census.getLatest() + ROUNDING_MICROS);
         marks.indexThrough(census.getLatest());
         var claimed = new IntOpenHashSet(census.getClaimedList());
         int found = 0;
+        int missed = 0;
         for (int object = 0; object < census.getStamps().size(); object++) {
             int stamp = census.getStamps().byteAt(object) & 0xFF;
             found += stamp == 0 ? 0 : 1;
-            judge(object, stamp, census, history, lostWrites);
+            boolean fits = judge(object, stamp, census, history, lostWrites);
+            missed += stamp == 0 && fits && wasLastPlaced(object, census, history) ? 1 : 0;
             if (stamp != 0
                     && !marks.mayBe(claimed.contains(object), object, census.getEarliest(), census.getLatest())) {
                 lostWrites.accept("The final count, at snapshots %d to %d, has %s %s.%s"
@@ -196,10 +201,17 @@ public final class Headcount {
         for (int i = 0; i < census.getAgainObjectsCount(); i++) {
             judge(census.getAgainObjects(i), census.getAgainStamps(i), census, history, lostWrites);
         }
-        return found;
+        return new Tally(found, missed);
     }
 
-    private static void judge(int object, int stamp, Census census, History history, Consumer<String> lostWrites) {
+    private static boolean wasLastPlaced(int object, Census census, History history) {
+        int round = history.states(object, census.getEarliest(), census.getLatest() + ROUNDING_MICROS)
+                .get(0)
+                .round();
+        return round >= 0 && !history.fleet().isRemoved(object, round);
+    }
+
+    private static boolean judge(int object, int stamp, Census census, History history, Consumer<String> lostWrites) {
         List<History.State> states = history.states(object, census.getEarliest(), census.getLatest() + ROUNDING_MICROS);
         // An object that may have moved while the tiles were read may have slipped between two of them.
         boolean fits = stamp == 0 && (states.size() > 1 || states.get(0).mayBeAbsent());
@@ -215,6 +227,7 @@ public final class Headcount {
                             stamp == 0 ? "nowhere" : "with seq " + (stamp - 1) + " (modulo 255)",
                             history.describe(object)));
         }
+        return fits;
     }
 
     private static int stampOf(int round) {

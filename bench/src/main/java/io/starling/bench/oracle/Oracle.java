@@ -41,7 +41,7 @@ public final class Oracle implements Evidence {
     private long newest;
     private long forgottenBefore;
     private @Nullable Headcount headcount;
-    private int counted = -1;
+    private Headcount.Tally tally = new Headcount.Tally(-1, 0);
 
     /** {@code complaints} gets the first few findings of each kind, in words. */
     public Oracle(City city, Consumer<String> complaints) {
@@ -99,7 +99,7 @@ public final class Oracle implements Evidence {
     }
 
     public synchronized Verdict verdict() {
-        return new Verdict(new EnumMap<>(checked), new EnumMap<>(wrong), counted);
+        return new Verdict(new EnumMap<>(checked), new EnumMap<>(wrong), tally.found(), tally.missed());
     }
 
     /** Checks the answers that are at least so much older than the newest, on the caller's fork-join pool. */
@@ -132,10 +132,10 @@ public final class Oracle implements Evidence {
         checkOlderThan(Integer.MIN_VALUE);
         // Without one part's tiles, the objects in them would seem lost.
         if (headcount != null && !verdict().countFailed()) {
-            int found =
+            Headcount.Tally judged =
                     Headcount.judge(headcount.census(), log, marks, detail -> found(Finding.Kind.LOST_WRITE, detail));
             synchronized (this) {
-                counted = found;
+                tally = judged;
             }
         }
         return verdict();

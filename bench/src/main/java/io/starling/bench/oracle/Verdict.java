@@ -8,8 +8,10 @@ import java.util.Map;
  * What the oracle has found so far.
  *
  * @param counted how many objects the final count found, or -1 before it
+ * @param missed how many others had expired by then, or may have, so that a loss of theirs could not be seen
  */
-public record Verdict(Map<Sample.Kind, Long> checkedByKind, Map<Finding.Kind, Long> wrongByKind, int counted) {
+public record Verdict(
+        Map<Sample.Kind, Long> checkedByKind, Map<Finding.Kind, Long> wrongByKind, int counted, int missed) {
     public long checked() {
         return checkedByKind.values().stream().mapToLong(Long::longValue).sum();
     }

@@ -133,16 +133,17 @@ class FiguresTest {
 
     @Test
     void aFailedCountFailsTheRunUnderItsOwnName() {
-        var uncounted = new Verdict(Map.of(Sample.Kind.forNumber(0), 5L), Map.of(Finding.Kind.NO_CENSUS, 1L), -1);
+        var uncounted = new Verdict(Map.of(Sample.Kind.forNumber(0), 5L), Map.of(Finding.Kind.NO_CENSUS, 1L), -1, 0);
         JsonNode figures = figures(uncounted, steady(10));
         assertThat(figures.get("wrong").asInt()).isZero();
         assertThat(Summary.of(figures)).endsWith("0 wrong. FAILED: the fleet could not be counted");
         assertThat(uncounted.passes()).isFalse();
-        assertThat(new Verdict(uncounted.checkedByKind(), Map.of(), 9).passes()).isTrue();
+        assertThat(new Verdict(uncounted.checkedByKind(), Map.of(), 9, 0).passes())
+                .isTrue();
     }
 
     private static JsonNode figures(Timeline... parts) {
-        return figures(new Verdict(Map.of(), Map.of(), 0), parts);
+        return figures(new Verdict(Map.of(), Map.of(), 0, 0), parts);
     }
 
     private static JsonNode figures(Verdict verdict, Timeline... parts) {

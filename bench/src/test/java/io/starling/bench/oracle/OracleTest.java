@@ -133,6 +133,16 @@ class OracleTest {
     }
 
     @Test
+    void aCountThatComesAfterObjectsHaveExpiredSaysHowManyItMissed() {
+        cluster.write(4, 0, 0);
+        cluster.count(snapshotAt(3600));
+        Verdict verdict = oracle.finish();
+        assertThat(verdict.wrong()).isZero();
+        assertThat(verdict.counted()).isZero();
+        assertThat(verdict.missed()).isEqualTo(CITY.fleet().size());
+    }
+
+    @Test
     void catchesAnObjectThatTwoPartsCounted() {
         cluster.write(4, 0, 0);
         cluster.count(snapshotAt(20), 0, 1);
