@@ -8,11 +8,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.slf4j.LoggerFactory;
 
-/** One small file for each note. The folder is made only when the first is written. */
+/** One small file for each note. The folder is made only when it is first needed. */
 public record NoteFiles(Path folder, String owner) implements Notes {
     /** The variable that names the user's folder for state. */
     public static final String STATE_HOME = "XDG_STATE_HOME";
@@ -55,6 +56,19 @@ public record NoteFiles(Path folder, String owner) implements Notes {
         } catch (UncheckedIOException e) {
             LoggerFactory.getLogger(NoteFiles.class)
                     .warn("{}. Set XDG_STATE_HOME to a lasting folder outside the data folder.", e.getMessage());
+        }
+    }
+
+    @Override
+    public Optional<String> obstacle() {
+        String trial = "trial-" + owner;
+        try {
+            var disk = new FileDisk(folder);
+            disk.replace(trial, trial + ".new", new byte[1]);
+            disk.delete(trial);
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
     }
 

@@ -46,4 +46,13 @@ class NoteFilesTest {
         notes.write("a", 7);
         assertThat(notes.read("a")).isEmpty();
     }
+
+    @Test
+    void aTrialTellsWhetherThereIsAPlaceAndLeavesNothing(@TempDir Path home) throws Exception {
+        Path blocked = Files.createFile(home.resolve("file")).resolve("starling");
+        assertThat(new NoteFiles(blocked, "a").obstacle()).isPresent();
+
+        assertThat(new NoteFiles(home.resolve("starling"), "a").obstacle()).isEmpty();
+        assertThat(home.resolve("starling")).isEmptyDirectory();
+    }
 }

@@ -1,5 +1,6 @@
 package io.starling.cluster.env;
 
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -11,6 +12,11 @@ public interface Notes {
 
     /** The note is durable on return, if the machine has a place for it. */
     void write(String name, long number);
+
+    /** Why the machine has no place for a note now, if so. */
+    default Optional<String> obstacle() {
+        return Optional.empty();
+    }
 
     /** The same at each start of one node with one folder and cluster name, and else different. Fit for a note's name. */
     String owner();

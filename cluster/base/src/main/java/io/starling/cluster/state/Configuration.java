@@ -214,8 +214,13 @@ public final class Configuration {
 
     /** The members, and those that were lost lately. One that has come back is there twice. */
     public List<NodeRecord> recentMembers() {
-        return Stream.concat(members.values().stream(), losses().stream().map(Loss::getNode))
+        return Stream.concat(members.values().stream(), freshLosses().map(Loss::getNode))
                 .toList();
+    }
+
+    /** A loss without a snapshot has lapsed. It is kept only so that operators are told of it. */
+    public Stream<Loss> freshLosses() {
+        return losses().stream().filter(loss -> loss.getSnapshot() != 0);
     }
 
     public @Nullable NodeRecord member(String name) {

@@ -8,6 +8,7 @@ import io.starling.cluster.env.Notes;
 import io.starling.cluster.rescue.RescueFiles;
 import io.starling.model.ClusterId;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Which cluster a node belongs to. Three things can say so: its folder, its operator, and a note outside the folder,
@@ -25,7 +26,7 @@ final class Affiliation {
     private long stored;
 
     /**
-     * Only reads, and fails if the folder is of another cluster than the one that is meant.
+     * Changes nothing. Fails if the folder is of another cluster than the one that is meant, or if no later start could tell.
      *
      * @param named by the operator, or 0
      */
@@ -52,6 +53,14 @@ final class Affiliation {
                 ClusterId.text(stored),
                 ClusterId.text(noted),
                 notes.place(noteName()));
+        if (named == 0 && noted == 0) {
+            Optional<String> obstacle = notes.obstacle();
+            check(
+                    obstacle.isEmpty(),
+                    "This node cannot note which cluster it belongs to, and could not restart without that. %s. Set"
+                            + " XDG_STATE_HOME to a lasting folder outside the data folder, or give --cluster-id.",
+                    obstacle.orElse(""));
+        }
     }
 
     /** Fails if only the folder says whose node this is. Below level 7 it may be of a release that needed no note. */

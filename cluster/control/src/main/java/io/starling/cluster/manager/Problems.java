@@ -11,6 +11,7 @@ import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.sources.SourceProblems;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
@@ -85,6 +86,7 @@ final class Problems {
         }
         if (thin > 0 && !alone) {
             found.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");
+            addDrained();
         }
         found.addAll(SpreadProblems.of(configuration, roll, news.getVotersList()));
         addVoters(wantedVoters);
@@ -100,6 +102,19 @@ final class Problems {
             found.add("There are " + more + " more problems.");
         }
         return found;
+    }
+
+    private void addDrained() {
+        List<String> drained = configuration.members().stream()
+                .filter(node ->
+                        node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL && !node.getLeaving())
+                .map(Configuration::name)
+                .toList();
+        boolean tooFew = configuration.shards().stream().anyMatch(shard -> shard.getReplicasCount() < Replicas.COPIES);
+        if (tooFew && !drained.isEmpty()) {
+            found.add("The missing copies do not go to " + some(drained)
+                    + ", because of a drain. Add a node, or run `starling drain --undo " + drained.get(0) + "`.");
+        }
     }
 
     private void addVoters(List<String> wanted) {
@@ -119,8 +134,12 @@ final class Problems {
             found.add("The cluster has only one voter, " + wanted.get(0)
                     + ", and cannot outlive its disk. Give two more nodes the role voter.");
         }
+        List<Loss> losses = configuration.losses().stream()
+                .filter(loss -> Census.isUnreplaced(loss, configuration))
+                .toList();
         int size = configuration.members().size();
-        if (voters.size() < 5 && size < 5 && census.sizeWith(size, news.getSnapshot()) >= 5) {
+        int before = losses.stream().mapToInt(Loss::getMembers).max().orElse(0);
+        if (voters.size() < 5 && size < 5 && Math.min(before, size + losses.size()) >= 5) {
             found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");
         }
     }

@@ -105,7 +105,7 @@ final class StatusReport {
         return status.addAllProblems(problems).build();
     }
 
-    /** A loss lapses with its time, but an absence lasts for as long as the cluster waits for the node. */
+    /** A loss lasts until the node is replaced, and an absence for as long as the cluster waits for the node. */
     private List<NodeStatus> describeLost() {
         Map<String, NodeStatus.Builder> lost = new LinkedHashMap<>();
         configuration.absences().stream()
@@ -115,7 +115,9 @@ final class StatusReport {
         for (Loss loss : configuration.losses()) {
             lost.put(
                     Configuration.name(loss.getNode()),
-                    describeLost(loss.getNode(), news.getSnapshot() - loss.getSnapshot()));
+                    describeLost(
+                            loss.getNode(),
+                            loss.getSnapshot() == 0 ? Census.LOSS_MICROS : news.getSnapshot() - loss.getSnapshot()));
         }
         return lost.values().stream()
                 .filter(node -> configuration.member(node.getName()) == null)

@@ -186,6 +186,37 @@ class AbsentPlacesTest {
         cluster.await(s -> s.getLostCount() == 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"replace", "drain"})
+    void oneNodeOfFiveIsListedAndMissedUntilAnOperatorSeesToIt(String remedy) {
+        var cluster = new TestCluster(5);
+        cluster.world.node(name(4)).crash();
+
+        cluster.world.runFor(millis(11 * 60_000));
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(status.getLostList()).extracting(NodeStatus::getName).containsExactly(name(4));
+        assertThat(status.getProblemsList()).singleElement().asString().contains("in place of 5");
+        if (remedy.equals("replace")) {
+            cluster.start(5);
+        } else {
+            cluster.drain(4);
+        }
+        cluster.await(s -> s.getLostCount() == 0 && s.getProblemsCount() == 0);
+    }
+
+    @Test
+    void aRetiredNodeThatReturnsIsNamedAsWhyCopiesAreMissing() {
+        var site = new Site("abc", false);
+        site.stop("c");
+        site.retire("c");
+
+        site.cluster.start(2);
+        site.cluster.world.runFor(millis(5_000));
+
+        assertThat(site.problems()).anyMatch(problem -> problem.endsWith("`starling drain --undo n2`."));
+    }
+
     @Test
     void aMachineThatStillHasANodeIsNotCalledRetired() {
         var site = new Site("abcc", false);

@@ -56,6 +56,13 @@ public final class Census {
                 .toList();
     }
 
+    /** Whether the node vanished, and the cluster is still smaller than it was, however long ago that is. */
+    public static boolean isUnreplaced(Loss loss, Configuration configuration) {
+        return configuration.member(Configuration.name(loss.getNode())) == null
+                && loss.getNode().getDrain() == NodeRecord.Drain.NONE
+                && configuration.members().size() < loss.getMembers();
+    }
+
     static boolean isRecent(Loss loss, long timeMicros) {
         return timeMicros - loss.getSnapshot() < LOSS_MICROS;
     }

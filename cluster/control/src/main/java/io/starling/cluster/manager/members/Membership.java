@@ -377,9 +377,15 @@ public final class Membership {
 
     /** An absent node may run the earlier release, however long it has been cut off. */
     private List<Loss> rememberedLosses(long timeMicros, boolean upgrading) {
-        return configuration.losses().stream()
-                .filter(loss -> Census.isRecent(loss, timeMicros) || (upgrading && isAbsent(loss.getNode())))
-                .toList();
+        List<Loss> kept = new ArrayList<>();
+        for (Loss loss : configuration.losses()) {
+            if (Census.isRecent(loss, timeMicros) || (upgrading && isAbsent(loss.getNode()))) {
+                kept.add(loss);
+            } else if (Census.isUnreplaced(loss, configuration)) {
+                kept.add(loss.toBuilder().clearSnapshot().build());
+            }
+        }
+        return kept;
     }
 
     /** The word may come before the node counts as absent. It holds until the node answers a later poll. */
