@@ -155,7 +155,10 @@ public final class ClientOptions {
         return this;
     }
 
-    /** The memory for writes without an outcome, past which writing blocks. 64 MiB by default. */
+    /**
+     * The memory for writes without an outcome, past which writing blocks. The default is 64 MiB, or an eighth of the heap if that is less.
+     * In an outage, the client's tables can take three times as much besides.
+     */
     public ClientOptions maxPendingBytes(int maxPendingBytes) {
         require(maxPendingBytes > 0, "maxPendingBytes must be above zero, not " + maxPendingBytes);
         settings.maxPendingBytes = maxPendingBytes;

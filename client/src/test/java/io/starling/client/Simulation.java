@@ -107,7 +107,7 @@ final class Simulation implements Loop.Factory {
         @Override
         public boolean schedule(long delayNanos, Runnable task) {
             if (!ended) {
-                add(Math.max(0, delayNanos), task);
+                add(Math.max(0, delayNanos), () -> run(task));
             }
             return !ended;
         }

@@ -90,7 +90,7 @@ public abstract class Link {
         var listener = new ClientCall.Listener<Incoming>() {
             @Override
             public void onMessage(Incoming message) {
-                receive(message);
+                loop.run(() -> receive(message)); // gRPC would swallow an error.
             }
 
             @Override

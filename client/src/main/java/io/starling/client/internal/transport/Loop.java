@@ -13,6 +13,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public abstract class Loop {
 
     /** The cluster that its calls name. Any thread may set it. */
     public volatile String clusterId = "";
+
+    /** Hears that one of its tasks broke off for lack of heap or stack, and so may have left anything half done. Set it before the first. */
+    public Consumer<VirtualMachineError> onBroken = Loop::onCallbackFailed;
 
     private final @Nullable String token;
     private final String name;
@@ -95,6 +99,15 @@ public abstract class Loop {
         }
     }
 
+    /** Runs the client's own code. */
+    protected final void run(Runnable task) {
+        try {
+            task.run();
+        } catch (VirtualMachineError e) {
+            onBroken.accept(e);
+        }
+    }
+
     public static void onCallbackFailed(Throwable failure) {
         LOG.log(Level.ERROR, "A callback failed", failure);
     }
@@ -114,7 +127,7 @@ public abstract class Loop {
             lateNanos = tickedNanos == 0 ? 0 : now - tickedNanos - periodNanos;
             awakeNanos += Math.min(now - tickedNanos, 2 * periodNanos);
             tickedNanos = now;
-            guarded(tick);
+            guarded(() -> run(tick));
             startTicking(periodNanos, tick);
         });
     }

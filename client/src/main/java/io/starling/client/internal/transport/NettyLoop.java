@@ -78,9 +78,9 @@ public final class NettyLoop extends Loop {
     public boolean schedule(long delayNanos, Runnable task) {
         try {
             if (delayNanos <= 0) {
-                thread.execute(task);
+                thread.execute(() -> run(task));
             } else {
-                var unused = thread.schedule(() -> guarded(task), delayNanos, TimeUnit.NANOSECONDS);
+                var unused = thread.schedule(() -> guarded(() -> run(task)), delayNanos, TimeUnit.NANOSECONDS);
             }
             return true;
         } catch (RejectedExecutionException shutDown) {

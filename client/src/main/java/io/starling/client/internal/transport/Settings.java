@@ -34,7 +34,7 @@ public final class Settings implements Cloneable {
     public Duration timeout = Duration.ofSeconds(5);
     public Duration retryFor = Duration.ofSeconds(10);
     public Duration linger = Duration.ofMillis(3);
-    public int maxPendingBytes = 64 << 20;
+    public int maxPendingBytes = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     /** If 0, there are as many as are needed, up to the most. */
     public int watchThreads;

@@ -119,6 +119,16 @@ final class Outcomes extends WriteResults {
         }
     }
 
+    /** For all that have no result yet. */
+    void setRestUnknown(WriteDetail cause) {
+        for (int index = 0; index < size && allAppliedAt == 0 && allRefusedFor == null; index++) {
+            if (index >= outcomes.length || outcomes[index] == null) {
+                markUnknown(index, 0);
+                set(index, Outcome.UNKNOWN, 0, cause);
+            }
+        }
+    }
+
     private void makeLists() {
         if (outcomes.length < size) {
             outcomes = new Outcome[size];

@@ -14,9 +14,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +91,12 @@ public final class Writer implements WriteLinks.Listener {
     private final AtomicBoolean intakeDue = new AtomicBoolean();
     private volatile boolean closing;
 
+    /** The calls that were taken in, and have not ended. */
+    private final Set<Submission> open = new LinkedHashSet<>();
+
+    /** Why nothing else here can be trusted any more, or null. */
+    private volatile @Nullable String broken;
+
     private final Holders holders = new Holders();
     private final Doubts doubts = new Doubts();
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
@@ -139,6 +148,7 @@ public final class Writer implements WriteLinks.Listener {
         this.sparing = new Sparing(links::windows);
         this.dropped = new DroppedWrites(maxBytes, loop.now());
         this.own = new OwnWrites(loop, settings.ownCause(), live ? this::oldestCallNanos : () -> Batch.NEVER);
+        loop.onBroken = this::breakDown;
     }
 
     public OwnWrites own() {
@@ -187,7 +197,7 @@ public final class Writer implements WriteLinks.Listener {
 
     /** Results lack the writes of a call that could not wait, as they lack any others that were given up. */
     private void dropUnsent(Submission submission) {
-        for (int index = 0; index < submission.size(); index++) {
+        for (int index = 0; index < submission.size() && broken == null; index++) {
             if (submission.length(index) <= Batch.MAX_BYTES && !submission.garbled.get(index)) {
                 dropped.add(submission, index, index + 1, false, submission.submittedNanos, loop.now());
             }
@@ -213,6 +223,28 @@ public final class Writer implements WriteLinks.Listener {
         });
     }
 
+    /** Ends all calls and takes no more. To go on could lose writes or their order, and to do nothing would block the callers for good. */
+    private void breakDown(VirtualMachineError cause) {
+        String why =
+                "The client writes no more, so make a new one. Give it more heap or a smaller maxPendingBytes. It had a "
+                        + cause;
+        broken = why;
+        closing = true;
+        closed = true;
+        ready.clear();
+        resting.clear();
+        filling = new Batch(0);
+        intakeDue.set(false);
+        while (!open.isEmpty()) {
+            Submission call = open.iterator().next();
+            call.results.setRestUnknown(error(why));
+            onSettled(call, call.unsettled);
+        }
+        takeIn();
+        links.close();
+        Loop.LOG.log(System.Logger.Level.ERROR, why, cause);
+    }
+
     /** Returns why there is no room, or null once there is. */
     private @Nullable String reserve(Submission submission) {
         try {
@@ -228,7 +260,7 @@ public final class Writer implements WriteLinks.Listener {
         if (closing) {
             heldUp.remove(submission);
             memory.release(cost(submission));
-            return "The client is closed";
+            return Objects.requireNonNullElse(broken, "The client is closed");
         }
         return null;
     }
@@ -270,6 +302,13 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private void takeIn() {
+        if (broken != null) {
+            for (Submission call = inbox.poll(); call != null; call = inbox.poll()) {
+                call.results.setRefused(0, call.size(), error(broken));
+                onSettled(call, call.size());
+            }
+            return;
+        }
         inboxBacklog += inboxWrites.getAndSet(0);
         if (!ticking && !closed) {
             ticking = true;
@@ -314,6 +353,7 @@ public final class Writer implements WriteLinks.Listener {
         Submission submission = inbox.element();
         own.onCall(live ? submission.submittedNanos : Batch.NEVER);
         inbox.remove();
+        open.add(submission);
         heldUp.remove(submission);
         inboxBacklog -= submission.size();
         names.onWrites(submission.size());
@@ -572,6 +612,9 @@ public final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onReply(Batch batch, WriteReply reply, boolean atOnce) {
+        if (broken != null) {
+            return;
+        }
         Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
         // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
@@ -627,6 +670,9 @@ public final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onAllApplied(Batch batch, long snapshot) {
+        if (broken != null) {
+            return;
+        }
         progressNanos = loop.now();
         onSettled(batch, snapshot, progressNanos);
         for (Batch.Run run : batch.runs) {
@@ -640,6 +686,9 @@ public final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onLost(Batch batch, String reason) {
+        if (broken != null) {
+            return;
+        }
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         excuseWait(retry);
         batch.attempts.onUnknown();
@@ -832,6 +881,7 @@ public final class Writer implements WriteLinks.Listener {
     private void onSettled(Submission submission, int writes) {
         submission.unsettled -= writes;
         if (submission.unsettled == 0) {
+            open.remove(submission);
             submission.release();
             memory.release(cost(submission));
             Loop.guarded(() -> submission.callback.accept(submission.results));
