@@ -39,6 +39,11 @@ public interface AdminPort {
         return Optional.empty();
     }
 
+    /** On a node that has read its disk, but hears of no cuts: whom it waits for. Any thread may ask. */
+    default Optional<String> awaitedMajority() {
+        return Optional.empty();
+    }
+
     /** By the node's newest view. Any thread may ask. */
     Duty duty();
 

@@ -40,6 +40,7 @@ final class AdminCalls implements AdminPort {
 
     private final Env env;
     private final Leadership leadership;
+    private final CutWatch cuts;
     private final Founding founding;
     private final Rescue rescue;
     private final DrainFile drainFile;
@@ -56,6 +57,7 @@ final class AdminCalls implements AdminPort {
     AdminCalls(
             Env env,
             Leadership leadership,
+            CutWatch cuts,
             Founding founding,
             Rescue rescue,
             DrainFile drainFile,
@@ -64,6 +66,7 @@ final class AdminCalls implements AdminPort {
         this.ownView = ownView;
         this.env = env;
         this.leadership = leadership;
+        this.cuts = cuts;
         this.founding = founding;
         this.rescue = rescue;
         this.drainFile = drainFile;
@@ -116,6 +119,11 @@ final class AdminCalls implements AdminPort {
     @Override
     public Optional<String> awaitedInit() {
         return founding.awaited();
+    }
+
+    @Override
+    public Optional<String> awaitedMajority() {
+        return cuts.awaited();
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.starling.cluster.rescue.RescueFiles;
 import io.starling.model.ClusterId;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.LoggerFactory;
 
 /**
  * Which cluster a node belongs to. Three things can say so: its folder, its operator, and a note outside the folder,
@@ -105,6 +106,19 @@ final class Affiliation {
     /** The cluster in which the node ran before this start, or 0. */
     long noted() {
         return noted;
+    }
+
+    /** A volume that was not mounted looks just like a disk that was replaced, so the log tells of it. */
+    void joinEmpty(long cluster) {
+        if (noted == cluster) {
+            LoggerFactory.getLogger(Affiliation.class)
+                    .warn("This node has run in its cluster before, but its folder is empty, so the others refill it."
+                            + " Unless you have emptied it, check that its volume is mounted.");
+        } else {
+            LoggerFactory.getLogger(Affiliation.class)
+                    .info("This node joins cluster {} with an empty folder.", ClusterId.text(cluster));
+        }
+        join(cluster);
     }
 
     /** Is durable on return. */

@@ -76,6 +76,7 @@ public final class Agent implements Actor {
     private final Founding founding;
     private final Rescue rescue;
     private final AdminCalls admin;
+    private final CutWatch cuts;
     private final Reach reach;
     private final MapKeeper maps;
     private final DoubleConsumer levelGauge;
@@ -134,7 +135,8 @@ public final class Agent implements Actor {
         rescue = new Rescue(env, border, this::remains, restart);
         var mapsFile = new MapsFile(env);
         maps = new MapKeeper(env, platform::mapFolder, mapsFile.read(), mapsFile::save, () -> urgent = true);
-        admin = new AdminCalls(env, leadership, founding, rescue, drainFile, maps, reports::describe);
+        cuts = new CutWatch(LOG, env.nanos());
+        admin = new AdminCalls(env, leadership, cuts, founding, rescue, drainFile, maps, reports::describe);
         reach = new Reach(env, platform);
         if (settings.gateway()) {
             reach.start();
@@ -305,7 +307,7 @@ public final class Agent implements Actor {
         if (next.getIncarnation() == env.incarnation() && view.take(next.getView())) {
             if (affiliation.stored() == 0) {
                 env.level().raiseTo(next.getLevel());
-                affiliation.join(next.getCluster());
+                affiliation.joinEmpty(next.getCluster());
                 border.open(next.getCluster(), true);
             }
             admin.onView(view.get());
@@ -338,6 +340,10 @@ public final class Agent implements Actor {
         rescue.tick(!leadership.isLost());
         maps.tick();
         long now = env.nanos();
+        cuts.tick(
+                affiliation.stored() != 0 && reports.hasReadDisk() && !leadership.seesCuts(),
+                leadership::whyNoCuts,
+                now);
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
         if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {
             leadership.seek();

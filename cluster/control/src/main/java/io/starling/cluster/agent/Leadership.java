@@ -130,6 +130,10 @@ final class Leadership {
                         isLost() ? whyLost() : "The leader, " + leader + ", does not answer.");
     }
 
+    String whyNoCuts() {
+        return isLost() ? describe() : "Its leader, " + leader + ", commits nothing. `starling status` says why.";
+    }
+
     private String whyLost() {
         List<String> silent = silent();
         for (String node : known().toList()) {

@@ -253,7 +253,7 @@ final class Term {
         if (env.nanos() - lostDueNanos >= 0) {
             // All the seeds and voters that a lost node knows of may have gone since.
             lostDueNanos = env.nanos() + LOST_POLL_NANOS;
-            configuration.losses().forEach(loss -> due.add(Configuration.name(loss.getNode())));
+            configuration.freshLosses().forEach(loss -> due.add(Configuration.name(loss.getNode())));
         }
         distance = roll.distance(recentSize(env.nanos()), env.nanos());
         due.forEach(node ->

@@ -1,6 +1,7 @@
 package io.starling.server.api.http;
 
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Unready;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.standby.Readiness;
@@ -44,7 +45,10 @@ final class Probes {
         ports.queries().unready().ifPresent(state -> {
             long nanos = ports.writes().nanos() - state.sinceNanos();
             exchange.response.headers().set("starling-unready-ms", TimeUnit.NANOSECONDS.toMillis(nanos));
-            throw Refusal.unavailable(state.reason());
+            throw Refusal.unavailable(
+                    state.cause() == Unready.Cause.JOINING
+                            ? ports.admin().awaitedMajority().orElse(state.reason())
+                            : state.reason());
         });
         exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
     }
