@@ -116,7 +116,7 @@ final class Election {
 
     /** The term has changed, or this seat has stopped leading. Any candidate gets a moment to win. */
     void forgetLeader() {
-        tickedNanos = env.nanos(); // A leader has had no ticks.
+        noteTick();
         leader = null;
         supporters.clear();
         votes.clear();
@@ -132,10 +132,18 @@ final class Election {
         return dueNanos;
     }
 
+    /** A leader has this in place of {@link #tick}. Returns how late the seat's timer is. */
+    long noteTick() {
+        long now = env.nanos();
+        long lateNanos = now - tickedNanos - RaftConsensus.TICK_NANOS;
+        tickedNanos = now;
+        timeout.onTick(lateNanos, MOST_QUEUED_NANOS, now);
+        return lateNanos;
+    }
+
     void tick() {
         long now = env.nanos();
-        dueNanos += timeout.onHeldStill(now - tickedNanos - RaftConsensus.TICK_NANOS, MOST_QUEUED_NANOS, now);
-        tickedNanos = now;
+        dueNanos += timeout.onHeldStill(noteTick(), MOST_QUEUED_NANOS, now);
         long leftNanos = now - dueNanos >= 0 ? timeout.nanos() - nodeSilenceNanos() : 0;
         if (leftNanos > 0) {
             waitFor(leftNanos);

@@ -6,12 +6,15 @@ import java.util.concurrent.TimeUnit;
 /**
  * How long a leader may be silent. Each election doubles it, so that a slow group settles and a new leader has time
  * for its first steps. It then falls back as far as the leader's silences allow, and all the way after a calm second.
+ * It stays above this seat's own {@link Stalls}.
  */
 final class ElectionTimeout {
     private static final long LEAST_NANOS = Silences.ELECTION_NANOS;
     private static final long MOST_NANOS = 64 * LEAST_NANOS;
     private static final long ORDINARY_SILENCE_NANOS = LEAST_NANOS / 2;
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Stalls stalls = new Stalls(LEAST_NANOS * 3 / 4, CALM_NANOS);
 
     private long nanos = LEAST_NANOS;
     private long heardNanos;
@@ -41,6 +44,13 @@ final class ElectionTimeout {
         startWindow(nowNanos);
     }
 
+    /** A stall that no timeout would outlast is no reason to wait longer. */
+    void onTick(long lateNanos, long mostNanos, long nowNanos) {
+        if (LEAST_NANOS + lateNanos <= mostNanos) {
+            stalls.onLate(lateNanos, nowNanos);
+        }
+    }
+
     /**
      * This seat's own timer was so late. If that is for want of CPU, the leader may be as short, and its successor would
      * be too. Returns by how much the timeout has grown.
@@ -67,6 +77,7 @@ final class ElectionTimeout {
             nanos = Math.min(nanos, LEAST_NANOS + 4 * excessNanos); // The excess varies, so it gets a wide margin.
             startWindow(nowNanos);
         }
+        nanos = Math.max(nanos, LEAST_NANOS + stalls.expectedNanos(nowNanos));
     }
 
     private void startWindow(long nowNanos) {

@@ -96,6 +96,7 @@ final class RaftMember {
         if (replication == null) {
             election.tick();
         } else {
+            election.noteTick();
             replication.tick();
             if (replication.isCutOff()) {
                 stepDown();

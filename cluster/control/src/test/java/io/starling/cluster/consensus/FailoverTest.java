@@ -101,6 +101,36 @@ class FailoverTest {
         assertThat(group.longestGapMillis()).isLessThan(200);
     }
 
+    /** So do collectors on shared cores. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void votersThatEachPauseEveryFewSecondsKeepTheirLeaderAndAreQuickAgainAfterwards(long seed) {
+        Group group = steady(seed);
+        pauseInTurn(group);
+        pauseInTurn(group);
+        int elections = group.elections;
+
+        for (int round = 0; round < 4; round++) {
+            pauseInTurn(group);
+        }
+        assertThat(group.elections).isEqualTo(elections);
+
+        group.world.runFor(millis(16_000));
+        group.longestGapMillis();
+        lose(group, group.leader().orElseThrow(), Loss.PAUSED);
+        group.world.runFor(millis(500));
+        assertThat(group.longestGapMillis()).isLessThan(200);
+    }
+
+    private static void pauseInTurn(Group group) {
+        for (String name : group.seeds) {
+            group.world.node(name).pause();
+            group.world.runFor(millis(150 + group.world.random().nextInt(50)));
+            group.world.node(name).resume();
+            group.world.runFor(millis(1_500));
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void onFullLinksLostHeartbeatsChangeNoLeaderButOneThatIsCutOffIsSoonLeft(long seed) {
