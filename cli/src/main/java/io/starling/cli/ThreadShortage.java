@@ -19,15 +19,17 @@ final class ThreadShortage extends Handler {
     }
 
     static void endsProcess(String command) {
-        Logger root = Logger.getLogger("");
-        root.addHandler(new ThreadShortage(cause -> {
+        Logger.getLogger("").addHandler(new ThreadShortage(cause -> {
             System.err.println("starling " + command + ": " + cause.getMessage()
                     + ". Allow it more threads or memory, and start it again.");
             System.err.flush();
             Runtime.getRuntime().halt(1);
         }));
-        Thread.setDefaultUncaughtExceptionHandler(
-                (thread, failure) -> root.log(Level.SEVERE, "The thread " + thread.getName() + " failed", failure));
+        Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+            Logger.getLogger(Main.class.getName())
+                    .log(Level.SEVERE, "The thread " + thread.getName() + " failed", failure);
+            System.err.flush();
+        });
     }
 
     @Override
