@@ -10,6 +10,6 @@
 
 **Rejected.** `-XX:-DisplayVMOutput` would lose the reason and thread dumps. A thread of the node cannot help, since the blocked one holds up the next safepoint.
 
-**Cost.** One idle `cat` for such a node. It needs a folder for temporary files, and without one the launcher does as before. Java's own logs, if an operator sends them to standard output, can still fill that pipe.
+**Cost.** One idle `cat` for such a node. It needs a folder for temporary files, and without one the launcher does as before. Java's own logs, if an operator sends them to standard output, can still fill that pipe. [K174](bug-K174-the-last-line-of-process-1.md) has since replaced it for most pipes.
 
 **Test.** `FullHeapTest`, which was expected to fail. It now goes through the launcher, with both outputs on one pipe.
