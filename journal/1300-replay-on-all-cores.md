@@ -25,6 +25,8 @@ A step below level 6 can add any number of visits, so it is taken by one copy at
 
 The process used the same CPU time, and now keeps all five cores busy.
 
+A restart of 200 nodes had once left results stale for 36 s ([661](661-the-last-runs-on-many-machines.md)). That was not run again.
+
 ## Not chosen
 
 | Option | Why not |

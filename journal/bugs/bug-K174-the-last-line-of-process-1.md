@@ -11,6 +11,6 @@ A socket, a named pipe or a system without GNU's `dd` keeps the `cat`. Its pipe 
 
 **Rejected.** Setting the flag on the inherited descriptor would give errors to every other writer that shares it.
 
-**Cost.** What Java itself prints while the pipe is full is dropped, where `cat` passed it on later if it outlived the node. The exit code still tells of a full heap. Where `cat` is kept, both faults remain.
+**Cost.** What Java itself prints while the pipe is full is dropped, where `cat` passed it on later if it outlived the node. The exit code still tells of a full heap. Where `cat` is kept, both faults remain, as K161, and `FullHeapTest.norDoesItWithoutGnuDd` is expected to fail.
 
 **Tests.** `FullHeapTest.thatTakesNoTemporaryFile` and `javaItselfWritesToThePipeThatTheNodeWasGiven`.
