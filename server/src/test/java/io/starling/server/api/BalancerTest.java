@@ -314,6 +314,19 @@ class BalancerTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "K130: a gateway leaves time for the writes that may be on their way from a node that stands by",
+            withExceptions = AssertionError.class)
+    void aCallerOfANodeThatStandsByCostsNoResultAnyOfItsMargin() throws Exception {
+        standBy(near, false, gateway.port);
+        try (Socket socket = node.connect()) {
+            firstOutcome(startWriting(socket));
+
+            assertThat(far.intake.allowanceNanos()).isZero();
+        }
+    }
+
+    @Test
     void aWriteWithoutAStampLooksNewThoughItWaitedInABalancer() throws Exception {
         try (var balancer = new Cable(gateway.port);
                 var socket = new Socket(InetAddress.getLoopbackAddress(), balancer.port())) {

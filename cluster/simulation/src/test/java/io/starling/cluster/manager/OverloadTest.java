@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.SpaceWord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,39 @@ class OverloadTest {
         write(1_800);
 
         assertThat(unlisted(cluster.await(s -> true))).isEqualTo(others.subList(0, 2));
+    }
+
+    @ParameterizedTest(name = "one sender: {0}")
+    @ValueSource(booleans = {false, true})
+    void noSenderIsBlamedWhileTheWritesOfSeveralWait(boolean alone) {
+        List<String> blamed = new ArrayList<>();
+        cluster.world.network().tap((from, to, message) -> {
+            message.getCut().getClear().getUnlistedMap().values().forEach(space -> blamed.add(space.getSender()));
+            if (!message.getCuts().getBeat().hasWord()) {
+                return message;
+            }
+            String sender = alone ? "app" : "app at " + from.node();
+            var changed = message.toBuilder();
+            changed.getCutsBuilder()
+                    .getBeatBuilder()
+                    .getWordBuilder()
+                    .setWrittenSpaces(1)
+                    .setOpenAgeNanos(millis(600))
+                    .addSpaces(SpaceWord.newBuilder()
+                            .setName("default")
+                            .setSender(sender)
+                            .setAgeNanos(millis(600)));
+            return changed.build();
+        });
+        write(500);
+        blamed.clear();
+
+        write(1_000);
+
+        assertThat(blamed).containsOnly(alone ? "app" : "");
+        assertThat(cluster.await(s -> true).getProblemsList())
+                .filteredOn(problem -> problem.contains("from the client"))
+                .hasSize(alone ? 1 : 0);
     }
 
     /** Writes keep the cuts coming. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.collect.Maps;
 import io.starling.cluster.env.Freshness;
 import io.starling.cluster.env.Silences;
 import io.starling.cluster.shards.Masks;
@@ -106,6 +107,9 @@ public final class Speakers {
     /** Most voters elect a leader, but they need not be most members. */
     private boolean hasMajority;
 
+    /** Whether the sender of the oldest late write may only have been unlucky, so that none is named. */
+    private boolean hasVictims;
+
     public Speakers(long nowNanos) {
         ledNanos = nowNanos;
     }
@@ -184,6 +188,12 @@ public final class Speakers {
         plannedNanos = nowNanos;
         ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time).setAllListed(true);
         speakers.values().forEach(speaker -> add(speaker, notice, commit, nowNanos));
+        hasVictims = notice.getOverdue() && holdUpSeveralSenders();
+        if (hasVictims) {
+            notice.putAllUnlisted(Map.copyOf(Maps.transformValues(
+                    notice.getUnlistedMap(),
+                    space -> space.toBuilder().clearSender().build())));
+        }
         if (!hasMajority) {
             // The last leader may have been cut off too, so this one clears no more than that did.
             notice.setAgeNanos(Math.max(notice.getAgeNanos(), MICROSECONDS.toNanos(time - clearedTime(state))));
@@ -207,6 +217,25 @@ public final class Speakers {
                 notice.getOverdue() && notice.getAllListed() && notice.getAgeNanos() < Freshness.GRACE_NANOS);
         commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
         return notice;
+    }
+
+    /** Whether overdue writes wait at most nodes that have any, and come from several senders. Then the cluster is behind. */
+    private boolean holdUpSeveralSenders() {
+        List<Word> writing = speakers.values().stream()
+                .map(speaker -> speaker.word)
+                .filter(word -> word.getWrittenSpaces() != 0)
+                .toList();
+        List<Word> behind = writing.stream()
+                .filter(word -> word.getOpenAgeNanos() >= Freshness.GRACE_NANOS)
+                .toList();
+        return 2 * behind.size() > writing.size()
+                && behind.stream()
+                                .flatMap(word -> word.getSpacesList().stream())
+                                .filter(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS)
+                                .map(SpaceWord::getSender)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     private long forgottenNanos(long nowNanos) {
@@ -270,7 +299,8 @@ public final class Speakers {
         List<LateSender> senders = new ArrayList<>();
         for (Speaker speaker : speakers.values()) {
             speaker.word.getSpacesList().stream()
-                    .filter(space -> speaker.failing && !space.getSender().isEmpty() && !space.getLimited())
+                    .filter(space ->
+                            speaker.failing && !hasVictims && !space.getSender().isEmpty() && !space.getLimited())
                     .filter(space -> space.getAgeNanos() >= Freshness.GRACE_NANOS)
                     .forEach(space -> senders.add(LateSender.newBuilder()
                             .setSpace(space.getName())
