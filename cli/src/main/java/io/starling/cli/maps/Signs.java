@@ -14,9 +14,6 @@ import java.util.stream.Stream;
 
 /** What tags allow a traveller: which ways in which direction, which barriers, and which turns. */
 final class Signs {
-    private static final Set<String> YES = Set.of("yes", "designated", "official", "permissive", "destination");
-    private static final Set<String> NO = Set.of(
-            "no", "private", "permit", "restricted", "military", "emergency", "agricultural", "forestry", "delivery");
     private static final Set<String> ALONG = Set.of("yes", "true", "1");
     private static final Set<String> AGAINST = Set.of("-1", "reverse");
     private static final Set<String> BOTH = Set.of("no", "false", "0", "alternating");
@@ -27,8 +24,7 @@ final class Signs {
 
     private static final List<String> CYCLEWAYS =
             List.of("cycleway", "cycleway:left", "cycleway:right", "cycleway:both");
-    private static final Pattern SIDED_ACCESS =
-            Pattern.compile("(access|vehicle|motor_vehicle|motorcar|bicycle|foot):(forward|backward)");
+    private static final Pattern SIDED_ACCESS = Pattern.compile(Access.KEY + ":(forward|backward)");
     private static final Pattern STREET = Pattern.compile(
             "(motorway|trunk|primary|secondary|tertiary)(_link)?|unclassified|residential|living_street|road");
     private static final Pattern RESTRICTION =
@@ -53,18 +49,19 @@ final class Signs {
 
     /** Takes some place on the way. */
     Verdict judge(Way way, long place) {
-        Map<String, String> along = withoutDirections(way.tags(), false);
-        Map<String, String> against = withoutDirections(way.tags(), true);
+        Map<String, String> tags = Access.atOpenHours(way.tags());
+        Map<String, String> along = withoutDirections(tags, false);
+        Map<String, String> against = withoutDirections(tags, true);
         Verdict forward = stock.judge(way.id(), along, place);
         Verdict backward = against.equals(along) ? forward : stock.judge(way.id(), against, place);
         return new Verdict(
-                forward.forwardPace() != 0 && goes(way.tags(), false) ? forward.forwardPace() : 0,
-                backward.backwardPace() != 0 && goes(way.tags(), true) ? backward.backwardPace() : 0,
+                forward.forwardPace() != 0 && goes(tags, false) ? forward.forwardPace() : 0,
+                backward.backwardPace() != 0 && goes(tags, true) ? backward.backwardPace() : 0,
                 forward.letsStop());
     }
 
     boolean blocks(Map<String, String> barrier) {
-        return !barrier.isEmpty() && stock.blocks(barrier);
+        return !barrier.isEmpty() && stock.blocks(Access.atOpenHours(barrier));
     }
 
     static boolean isGate(Map<String, String> barrier) {
@@ -107,7 +104,7 @@ final class Signs {
             if (sided || key.contains("oneway") || key.equals("junction")) {
                 rest.remove(key);
             }
-            if (sided && key.endsWith(side(backwards)) && YES.contains(value)) {
+            if (sided && key.endsWith(side(backwards)) && Access.opens(value)) {
                 rest.put(key.substring(0, key.indexOf(':')), value);
             }
         });
@@ -115,11 +112,14 @@ final class Signs {
     }
 
     private boolean goes(Map<String, String> tags, boolean backwards) {
+        // Access for the traveller overrules that for a wider class in one direction, but not a one-way street.
+        boolean isAdmitted = false;
         for (String mode : modes) {
-            String access = tags.getOrDefault(mode + side(backwards), "");
+            String access = isAdmitted ? "" : tags.getOrDefault(mode + side(backwards), "");
+            isAdmitted |= Access.opens(tags.getOrDefault(mode, ""));
             String oneWay = tags.getOrDefault("oneway:" + mode, "");
-            if (YES.contains(access) || NO.contains(access)) {
-                return YES.contains(access);
+            if (Access.opens(access) || Access.closes(access)) {
+                return Access.opens(access);
             } else if (isKnown(oneWay)) {
                 return allows(oneWay, backwards);
             } else if (mode.equals("bicycle") && hasOwnLane(tags, backwards)) {

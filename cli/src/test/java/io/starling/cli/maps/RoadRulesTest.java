@@ -45,6 +45,18 @@ class RoadRulesTest {
             car,  highway=primary oneway=yes oneway:motorcar=no,             true,  true
             car,  highway=primary oneway=yes oneway:bicycle=no,              true,  false
             car,  highway=primary vehicle=no motor_vehicle:forward=yes,      true,  false
+            car,  highway=primary vehicle:backward=agricultural;forestry,    true,  false
+            car,  highway=primary access:backward=delivery;destination,      true,  true
+            car,  highway=primary vehicle=no vehicle:conditional=yes@Sa-Su,  true,  true
+            car,  highway=primary vehicle=no vehicle:conditional=yes@wet,    false, false
+            car,  highway=road access=no access:conditional=delivery@Sa,     false, false
+            car,  highway=road access=no access:conditional=no@(Mo;Tu);yes@(dusk-dawn), true, true
+            car,  highway=road motorcar=no vehicle:conditional=yes@Sa,       false, false
+            car,  highway=road vehicle:forward=no vehicle:forward:conditional=yes@9:00-10:00, true, true
+            car,  highway=road oneway=yes motorcar:conditional=yes@Sa,       true,  false
+            bike, highway=primary vehicle:backward=no bicycle=yes,           true,  true
+            bike, highway=primary oneway:vehicle=yes bicycle=yes,            true,  false
+            foot, highway=primary access:backward=no foot=yes,               true,  true
             car,  highway=pedestrian motor_vehicle=yes,                      true,  true
             car,  highway=pedestrian vehicle=destination,                    true,  true
             car,  highway=pedestrian,                                        false, false
@@ -83,6 +95,15 @@ class RoadRulesTest {
         osm.tag(MIDSTREAM, "barrier=bollard");
         osm.way(tags, MIDSTREAM, at(150, 80));
         assertCost(trips(), WEST, EAST, 4_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"yes@06:00-22:00, 500", "yes@permit_holder, 4500"})
+    void aGateThatOpensAtSomeHoursIsOpen(String rule, int meters) throws IOException {
+        river();
+        osm.way(STREET, at(0, 0), MIDSTREAM, at(300, 0));
+        osm.tag(MIDSTREAM, "barrier=gate access=no access:conditional=" + rule);
+        assertCost(trips(), WEST, EAST, meters);
     }
 
     @Test
