@@ -3,16 +3,18 @@ package io.starling.server.process;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.rehearsal.GridRehearsal;
 import io.starling.cluster.node.rehearsal.ShortageRehearsal;
 import java.lang.management.ManagementFactory;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Filter;
 import java.util.logging.Handler;
 import java.util.logging.LogManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link ShortageRehearsal} once beside a node that has just started, if that node is large enough to gain by it. */
+/** Runs the rehearsals once beside a node that has just started, as far as that node is large enough to gain by them. */
 final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
@@ -25,6 +27,12 @@ final class WarmUp {
     private WarmUp() {}
 
     static void start(NodeSettings settings, int cores, long heapBytes) {
+        if (settings.regionHosts() > 0 && cores > 1 && isOptimizing()) {
+            var unused = CompletableFuture.supplyAsync(GridRehearsal::run).exceptionally(failure -> {
+                LOG.warn("A rehearsal failed, so the first query may be slow", failure);
+                return 0;
+            });
+        }
         boolean hasQueries = settings.gateway() || settings.regionHosts() > 0;
         if (!hasQueries || cores < LEAST_CORES || heapBytes < LEAST_HEAP_BYTES || !isOptimizing()) {
             return;
