@@ -97,7 +97,10 @@ public final class ApiServer implements AutoCloseable {
     public static ApiServer start(Ports ports, Setup setup, NodeRoom room) throws IOException {
         long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
         int connections = (int) Math.min(Limits.CONNECTIONS, bufferBytes / Holdings.FREE_BYTES);
-        return start(ports, setup, room, bufferBytes, connections, CallerFiles.ofProcess());
+        CallerFiles files = CallerFiles.ofProcess();
+        ApiServer server = start(ports, setup, room, bufferBytes, connections, files);
+        server.workers.execute(() -> files.growTableFor(connections));
+        return server;
     }
 
     static ApiServer start(

@@ -1,6 +1,9 @@
 package io.starling.server.api.intake;
 
+import com.google.common.io.Closer;
 import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.FileInputStream;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -52,6 +55,25 @@ public final class CallerFiles {
                 ? unix.getMaxFileDescriptorCount()
                 : -1;
         return new CallerFiles(limit > 0 ? Math.min(limit, Integer.MAX_VALUE) : Integer.MAX_VALUE);
+    }
+
+    /**
+     * Makes the kernel's table of files long enough for so many callers, by opening that many for a moment. It doubles when it is
+     * full, which takes tens of milliseconds each time. Under a crowd, new connections would wait so long that results turned stale.
+     */
+    public void growTableFor(int callers) {
+        int taken = 0;
+        try (var files = Closer.create()) {
+            while (taken < Math.min(callers, most(Use.PLACE) / 2) && take(Use.PLACE)) {
+                taken++;
+                files.register(new FileInputStream("/dev/null"));
+            }
+        } catch (IOException noMore) {
+            // The table then grows as callers come.
+        } finally {
+            used.addAndGet(-taken);
+            wake();
+        }
     }
 
     public int most(Use use) {

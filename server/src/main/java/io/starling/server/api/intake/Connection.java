@@ -69,6 +69,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private long readBytes;
     private long bytesBeforeLastRead;
     private boolean wasEmptied;
+    private boolean isReadToEnd;
     private volatile boolean ignored;
     private boolean blocked;
     private boolean behindOtherTraffic;
@@ -224,6 +225,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
         loop().addChore(chore);
     }
 
+    /** The same for one of a space's. It waits neither behind another space's, nor behind those of new connections. */
+    public void postChore(String space, Runnable chore) {
+        loop().addChore(space, chore);
+    }
+
     /** Counts its loop's turns. */
     public long turn() {
         return loop().turn();
@@ -330,10 +336,12 @@ public final class Connection extends NioSocketChannel implements Backlog {
         try {
             count = into.writeBytes(javaChannel(), mostBytes);
         } catch (IOException reset) {
+            isReadToEnd = true;
             closing.onInputEnded(true);
             throw reset;
         }
         if (count < 0) {
+            isReadToEnd = true;
             closing.onInputEnded(false);
         }
         bytesBeforeLastRead = readBytes;
@@ -448,6 +456,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
                 if (closing.isOver() || !isOpen() || eventLoop().isShuttingDown()) {
                     super.close(promise);
                 } else {
+                    if (isReadToEnd) {
+                        // Or every poll would bring it again. With a thousand of them, none could vouch for a time.
+                        clearReadPending();
+                    }
                     closing.begin();
                     var unused = closeFuture().addListener(closed -> promise.trySuccess());
                 }

@@ -4,6 +4,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.internal.PlatformDependent;
+import io.starling.cluster.env.FairQueue;
 import io.starling.server.net.CpuShare;
 import io.starling.server.net.Wakes;
 import java.util.Iterator;
@@ -32,7 +33,7 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Netty would run tasks for a second before it looked at the sockets again. */
     private static final long MOST_TASK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** Chores give way to the sockets and the tasks after this long. */
+    /** Chores give way after this long. Unless newcomers wait, they get as long as the tasks took, so no crowd that leaves starves them. */
     private static final long MOST_CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** In one turn, for reading connections that have brought no writes. Those that send much then wait in line. */
@@ -53,10 +54,13 @@ final class Loop extends SingleThreadIoEventLoop {
     /** To end a rest takes a wake-up, so it pays only after a round with this many reads. */
     private static final int LEAST_READS_TO_REST = 3;
 
+    private record Chore(String line, Runnable task) {}
+
     final LongSupplier clock;
     final Allowance allowance;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
-    private final Queue<Runnable> chores = PlatformDependent.newMpscQueue();
+    private final Queue<Chore> newChores = PlatformDependent.newMpscQueue();
+    private final FairQueue<String, Runnable> chores = new FairQueue<>();
     /** Each puts a connection among the newcomers. */
     private final Queue<Runnable> handedOver = PlatformDependent.newMpscQueue();
 
@@ -143,7 +147,12 @@ final class Loop extends SingleThreadIoEventLoop {
 
     /** Any thread may call. */
     void addChore(Runnable chore) {
-        chores.add(chore);
+        addChore("", chore);
+    }
+
+    /** The same in a line of its own. The lines take turns. */
+    void addChore(String line, Runnable chore) {
+        newChores.add(new Chore(line, chore));
         wake();
     }
 
@@ -292,6 +301,7 @@ final class Loop extends SingleThreadIoEventLoop {
     @Override
     protected boolean hasTasks() {
         return pollWanted
+                || !newChores.isEmpty()
                 || !chores.isEmpty()
                 || !handedOver.isEmpty()
                 || !newcomers.isEmpty()
@@ -301,13 +311,22 @@ final class Loop extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean runAllTasks(long timeoutNanos) {
+        long beganNanos = clock.getAsLong();
         boolean ran = super.runAllTasks(Math.min(timeoutNanos, MOST_TASK_NANOS));
+        long taskNanos = Math.min(MOST_TASK_NANOS, clock.getAsLong() - beganNanos);
         for (int count = handedOver.size(); count > 0; count--) {
             handedOver.remove().run();
         }
         runFor(MOST_TASK_NANOS, () -> newcomers.isEmpty() ? null : newcomers.remove());
-        runFor(MOST_CHORE_NANOS, chores::poll);
+        runFor(Math.max(MOST_CHORE_NANOS, newcomers.isEmpty() ? taskNanos : 0), this::nextChore);
         return ran;
+    }
+
+    private @Nullable Runnable nextChore() {
+        for (Chore chore = newChores.poll(); chore != null; chore = newChores.poll()) {
+            chores.add(chore.line, chore.task);
+        }
+        return chores.poll();
     }
 
     private void runFor(long nanos, Supplier<@Nullable Runnable> work) {

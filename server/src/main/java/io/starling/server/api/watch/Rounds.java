@@ -116,7 +116,7 @@ final class Rounds {
             connection.post(run);
         } else if (filling.size() > 0 && !choreDue) {
             choreDue = true;
-            connection.postChore(run);
+            connection.postChore(exchange.scope().space, run);
         }
     }
 
@@ -135,7 +135,7 @@ final class Rounds {
 
     private void retry() {
         retryDue = false;
-        connection.postChore(run);
+        connection.postChore(exchange.scope().space, run);
     }
 
     private void run() {

@@ -10,9 +10,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,5 +44,26 @@ class LoopsTest {
             loops.shutdownGracefully(0, 1000, MILLISECONDS).sync();
         }
         assertThat(distinct).hasSize(used);
+    }
+
+    @Test
+    void aSpacesChoreWaitsBehindNoCrowdOfOthers() throws Exception {
+        var loops = new Loops(1, () -> 0, CallerFiles.ofProcess());
+        BlockingQueue<String> done = new LinkedBlockingQueue<>();
+        try {
+            var loop = (Loop) loops.acceptor();
+            loop.execute(() -> {
+                for (int i = 0; i < 1000; i++) {
+                    loop.addChore(() -> done.add("newcomer"));
+                    loop.addChore("crowd", () -> done.add("crowd"));
+                }
+                loop.addChore("neighbour", () -> done.add("neighbour"));
+            });
+
+            assertThat(List.of(done.take(), done.take(), done.take()))
+                    .containsExactly("newcomer", "crowd", "neighbour");
+        } finally {
+            loops.shutdownGracefully(0, 1000, MILLISECONDS).sync();
+        }
     }
 }
