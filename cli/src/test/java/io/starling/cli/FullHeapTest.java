@@ -13,6 +13,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With the package's launcher, a node whose heap runs out ends with 3. */
 class FullHeapTest {
@@ -39,10 +40,27 @@ class FullHeapTest {
     @ValueSource(strings = {"node", "ingest", "forward"})
     @EnabledOnOs(OS.LINUX)
     void thatTakesNoTemporaryFile(String command) throws Exception {
-        Process process = startWithoutTemporaryFiles(command, PIPE_BYTES);
+        Process process = withoutTemporaryFiles(command).start();
         try {
             assertThat(process.waitFor(60, TimeUnit.SECONDS)).isTrue();
             assertThat(process.exitValue()).isEqualTo(3);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    @ExpectedToFail(
+            value = "K161: no other program of a plain system unblocks a pipe",
+            withExceptions = AssertionError.class)
+    void norDoesItWithoutGnuDd() throws Exception {
+        ProcessBuilder launcher = withoutTemporaryFiles("node");
+        Files.createSymbolicLink(folder.resolve("bin/dd"), Path.of("/bin/false"));
+        launcher.environment().put("PATH", folder.resolve("bin") + ":" + System.getenv("PATH"));
+        Process process = launcher.start();
+        try {
+            assertThat(process.waitFor(10, TimeUnit.SECONDS)).isTrue();
         } finally {
             process.destroyForcibly();
         }
@@ -79,11 +97,11 @@ class FullHeapTest {
         assertThat(process.waitFor()).isEqualTo(1);
     }
 
-    private Process startWithoutTemporaryFiles(String command, int logBytes) throws IOException {
+    private ProcessBuilder withoutTemporaryFiles(String command) throws IOException {
         var launcher = new ProcessBuilder("sh", "src/main/dist/bin/starling", command).redirectErrorStream(true);
-        launcher.environment().put("JAVA_HOME", javaThatFillsItsHeap(logBytes).toString());
+        launcher.environment().put("JAVA_HOME", javaThatFillsItsHeap(PIPE_BYTES).toString());
         launcher.environment().put("TMPDIR", folder.resolve("missing").toString());
-        return launcher.start();
+        return launcher;
     }
 
     /** It runs a program of its own in place of the package's. */
