@@ -30,7 +30,9 @@ A node cannot tell whether it is slow or all are, and if all closed their ports 
 The port closes as in a clean stop, so every byte that has reached it gets an answer or a ticket. Only when no connection and no open ticket is left do its words say `last`, as those of a node that stands by do.
 Its failed writes go on counting until they are found or lapse. Bytes that may belong to any space are not kept that way by the leader, so the word is not `last` while there are any. The leader seals its log.
 
-Its words stop saying `last` before it listens again. It is then quick, or has no leader, and is in the position of a node that starts.
+Its words stop saying `last` before it listens again, and it waits until the leader has echoed one of them, or for 4 s.
+At first it opened at once, on the wrong guess that it is then always quick or has no leader. An independent test, run by a model, paused the only other gateway, which lifted the order. Results then lacked writes for as long as the slow link took, 0.8 s.
+A lost poll or a leader of 0.8.0 would have done the same, so the wait is at the node. A silent gateway also lifts no order any more. `WithdrawalTest.andAlreadyAsItOpensThoughItIsStillSlow` shows it.
 
 A node of 0.8.0 ignores the order. A leader of 0.8.0 gives none, so the node opens. No level is needed.
 

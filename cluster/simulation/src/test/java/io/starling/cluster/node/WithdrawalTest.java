@@ -34,6 +34,9 @@ class WithdrawalTest {
     private long seq;
     private boolean stale;
 
+    /** As from a leader of 0.8.0. */
+    private boolean losesOrders;
+
     @ParameterizedTest(name = "{0} nodes, {1} ms each way, fresh after {2}")
     @CsvSource({"3, 250, 3000", "5, 150, 5600", "5, 250, 3000", "5, 350, 3400", "5, 1500, 11000", "12, 250, 3000"})
     void resultsAreFreshThoughItStaysSlowAndItsSenderStays(int size, int eachWayMs, int freshMs) {
@@ -96,6 +99,25 @@ class WithdrawalTest {
         delay(victim, 250);
 
         assertThat(write(1_000)).endsWith(true);
+    }
+
+    @ParameterizedTest(name = "it hears nobody: {0}")
+    @ValueSource(booleans = {false, true})
+    void andAlreadyAsItOpensThoughItIsStillSlow(boolean isDeaf) {
+        start(5);
+        delay(victim, 900);
+        assertThat(write(12_000)).endsWith(false);
+        if (isDeaf) {
+            all.stream()
+                    .filter(node -> !node.equals(victim))
+                    .forEach(node -> world.network().cut(node, victim));
+        } else {
+            losesOrders = true;
+        }
+
+        assertThat(world.runUntil(shut::isEmpty, millis(10_000))).isTrue();
+
+        assertThat(stale).isTrue();
     }
 
     @Test
@@ -185,6 +207,11 @@ class WithdrawalTest {
                 ClearTimes clear = message.getCut().getClear();
                 stale = clear.getOverdue()
                         || Math.max(clear.getMadeNanos() - clear.getNanos(), uncoveredNanos) > millis(430);
+            }
+            if (losesOrders && message.getMember().hasPoll()) {
+                var changed = message.toBuilder();
+                changed.getMemberBuilder().getPollBuilder().clearWithdrawn();
+                return changed.build();
             }
             return message;
         });

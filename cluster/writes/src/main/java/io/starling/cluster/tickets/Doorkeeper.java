@@ -15,7 +15,10 @@ public final class Doorkeeper {
     private static final Logger LOG = LoggerFactory.getLogger(Doorkeeper.class);
 
     /** Without a leader the port is needed again, for the status and for a recovery. */
-    private static final long ORDER_NANOS = SECONDS.toNanos(8);
+    private static final long ORDER_NANOS = SECONDS.toNanos(4);
+
+    /** A word that has no echo has reached the leader by then, if it ever does. One that takes longer costs the node its membership. */
+    private static final long UNECHOED_NANOS = SECONDS.toNanos(4);
 
     private final Env env;
     private final Voice voice;
@@ -45,9 +48,21 @@ public final class Doorkeeper {
             LOG.warn("This node is too slow for fresh results, so it closes its port. Check its CPU and its links.");
             voice.door().get().shut(() -> env.execute(() -> voice.setShut(change == changes)));
         } else {
-            LOG.info("This node opens its port again");
             voice.setShut(false);
-            voice.door().get().open();
+            openOnceAwaited(change, env.nanos());
+        }
+    }
+
+    /** The node may still be slow, and the leader goes by its last word until a later one has arrived. */
+    private void openOnceAwaited(int change, long sinceNanos) {
+        if (change != changes) {
+            return;
+        }
+        if (voice.heardNanos() - sinceNanos > 0 || env.nanos() - sinceNanos >= UNECHOED_NANOS) {
+            LOG.info("This node opens its port again");
+            voice.door().orElseThrow().open();
+        } else {
+            env.schedule(Herald.PERIOD_NANOS, () -> openOnceAwaited(change, sinceNanos));
         }
     }
 

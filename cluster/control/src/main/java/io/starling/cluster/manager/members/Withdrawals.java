@@ -100,10 +100,9 @@ final class Withdrawals {
         return out <= Laggards.mostAwayOf(peers);
     }
 
+    /** One that is silent is most likely back before the node could have opened. */
     private static boolean servesInPlaceOf(NodeRecord node, NodeRecord other) {
-        return !other.getPeer().equals(node.getPeer())
-                && other.getDuty() == NodeRecord.Duty.LISTED
-                && other.getHealth() != NodeRecord.Health.SILENT
-                && !other.getWithdrawn();
+        boolean serves = other.getDuty() == NodeRecord.Duty.LISTED && other.getHealth() != NodeRecord.Health.SILENT;
+        return !other.getPeer().equals(node.getPeer()) && !other.getWithdrawn() && (serves || node.getWithdrawn());
     }
 }
