@@ -123,6 +123,22 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual([result["outcome"] for result in results], ["unknown", "applied"])
             self.assertAlmostEqual(stamps[-1]["Sent"] - stamps[last_doubted]["Deadline"], 6000, delta=500)
 
+    async def test_no_unknown_mark_is_sent_for_longer_than_its_key_lasts(self):
+        async def serve(request):
+            if await request.json() == PLAIN:
+                return web.Response(text='{"id":"car","outcome":"applied"}\n')
+            ages.append(self.now - start)
+            self.now += 40
+            return web.Response(text='{"id":"car","outcome":"unknown"}\n')
+
+        self.skip_waits()
+        for retry_for in (0, 3600):
+            starling, start, ages = await self.client_of(serve, patience=60, retry_for=retry_for), self.now, []
+            await starling.write([MARK])
+            outcomes = [(await starling.write([PLAIN]))[0]["outcome"] for _ in range(20)]
+            self.assertEqual(outcomes[-1], "applied")
+            self.assertAlmostEqual(max(ages), 450, delta=50)
+
     async def test_a_write_without_room_gives_way_to_the_next_after_two_attempts(self):
         self.skip_waits()
         self.starling._nodes.retry_for = 10

@@ -11,6 +11,8 @@ const FEWEST_IN_A_REQUEST = 50;
 const NO_ROOM_MS = 1000;
 /** No attempt is on its way for longer, even if it has no deadline or a node cannot read that. */
 export const COPY_MS = 90_000;
+/** The cluster keeps a mark's key for ten minutes, and the last attempt needs time to arrive. */
+export const REPEATABLE_MS = 480_000;
 
 export class Delivery {
   readonly results: WriteResult[];
@@ -21,12 +23,16 @@ export class Delivery {
   isResting = false;
   readonly #leftOut = new Set<number>();
 
-  /** With `meantAt`, the writes are only for the space of that time, and invalid in one that was made since. */
+  /**
+   * With `meantAt`, the writes are repeats, only for the space of that time, and invalid in one that was made since.
+   * `firstAt` is when they were first sent.
+   */
   constructor(
     private readonly nodes: Nodes,
     private readonly path: string,
     private readonly writes: Encoded[],
     private readonly meantAt?: number,
+    readonly firstAt = performance.now(),
   ) {
     this.results = writes.map(({ id }) => ({ id, outcome: 'refused' }));
   }
@@ -43,7 +49,8 @@ export class Delivery {
     let most = places.length;
     pieces: while (places.length > 0) {
       for await (const attempt of this.nodes.attempts()) {
-        places = places.filter((place) => !this.#leftOut.has(place));
+        const isTooOld = performance.now() >= this.firstAt + REPEATABLE_MS;
+        places = places.filter((place) => !this.#leftOut.has(place) && !(isTooOld && this.#needsItsKey(place)));
         if (places.length === 0) return;
         const [sent, start] = [places.slice(0, most), performance.now()];
         this.isResting = false;
@@ -72,6 +79,12 @@ export class Delivery {
       }
       break;
     }
+  }
+
+  /** Whether only that keeps another attempt from applying a second time. */
+  #needsItsKey(place: number): boolean {
+    const mayHaveApplied = this.meantAt !== undefined || this.results[place]!.outcome === 'unknown';
+    return mayHaveApplied && 'key' in JSON.parse(this.writes[place]!.line);
   }
 
   async #attempt(writes: Encoded[], attempt: Attempt): Promise<WriteResult[]> {

@@ -1,6 +1,6 @@
 // The marks that have ended as unknown and may still apply. An object's next write must not overtake one.
 import { setTimeout as sleep } from 'node:timers/promises';
-import { COPY_MS, Delivery, findsNoRoom, LOAD_PATH } from './delivery.js';
+import { COPY_MS, Delivery, findsNoRoom, LOAD_PATH, REPEATABLE_MS } from './delivery.js';
 import type { Encoded } from './json.js';
 import { isUnsettled, type WriteResult } from './messages.js';
 import type { Nodes } from './nodes.js';
@@ -12,10 +12,12 @@ const TAKEN_MS = 3000 + UNTIL_MS;
 
 interface Doubt {
   readonly mark: Encoded;
+  /** When it was first sent. */
+  readonly firstAt: number;
   /** When its last call ended, in whole milliseconds. A repeat is stamped so, and a space that was made since refuses it. */
   readonly endedAt: number;
   readonly overAt: number;
-  /** False if it finds no room, or its caller was given an `until`, after which it must not apply. Then the next write waits. */
+  /** False if it is too old or finds no room, or its caller was given an `until`, after which it must not apply. Then the next write waits. */
   readonly mayRepeat: boolean;
 }
 
@@ -37,16 +39,21 @@ export class Doubts {
     return this.#byObject.get(id)?.mayRepeat ?? false;
   }
 
-  /** Takes the deadline of its unknown attempts. Only a renewal lacks a key, and a late copy of that revives nothing. */
-  onEnded(mark: Encoded, result: WriteResult, deadline: number, endedAt = Math.floor(performance.now())): void {
+  /** Only a renewal lacks a key, and a late copy of that revives nothing. */
+  onEnded(mark: Encoded, result: WriteResult, delivery: Delivery, endedAt = Math.floor(performance.now())): void {
     if (mark.op !== 'mark') return;
     const [earlier, now] = [this.#byObject.get(mark.id), performance.now()];
+    const firstAt = earlier?.firstAt ?? delivery.firstAt;
+    const isInVain = findsNoRoom(result) || now >= firstAt + REPEATABLE_MS;
     if (!isUnsettled(result)) {
       this.#byObject.delete(mark.id);
     } else if (result.outcome === 'unknown' && JSON.parse(mark.line).key) {
-      const overAt = Math.max(earlier?.overAt ?? now, result.until ? now + UNTIL_MS : deadline + TAKEN_MS);
-      this.#keep({ mark, endedAt, overAt, mayRepeat: (earlier?.mayRepeat || !result.until) && !findsNoRoom(result) });
-    } else if (earlier && findsNoRoom(result)) {
+      const overAt = Math.max(
+        earlier?.overAt ?? now,
+        result.until ? now + UNTIL_MS : delivery.doubtedDeadline + TAKEN_MS,
+      );
+      this.#keep({ mark, firstAt, endedAt, overAt, mayRepeat: (earlier?.mayRepeat || !result.until) && !isInVain });
+    } else if (earlier && isInVain) {
       this.#keep({ ...earlier, mayRepeat: false });
     }
   }
@@ -69,12 +76,13 @@ export class Doubts {
 
   /** If they were live, a node would take their old stamp for a slow way, on which any write may be missing. */
   async #repeat(marks: Encoded[], endedAt: number): Promise<void> {
-    const delivery = new Delivery(this.nodes, LOAD_PATH, marks, endedAt);
+    const firstAt = marks.reduce((least, { id }) => Math.min(least, this.#byObject.get(id)!.firstAt), Infinity);
+    const delivery = new Delivery(this.nodes, LOAD_PATH, marks, endedAt, firstAt);
     const spareThoseWithoutRoom = (): void =>
       delivery.results.forEach((result, place) => findsNoRoom(result) && delivery.leaveOut(place));
     await delivery.settle(spareThoseWithoutRoom).catch(() => {}); // They stay in doubt.
     for (const [index, result] of delivery.results.entries()) {
-      this.onEnded(marks[index]!, result, delivery.doubtedDeadline, endedAt);
+      this.onEnded(marks[index]!, result, delivery, endedAt);
       if (result.snapshot && !isUnsettled(result)) this.onSettled(marks[index]!, result.snapshot);
     }
   }

@@ -27,8 +27,8 @@ interface Entry {
   isTaken: boolean;
   isSkippedForRoom?: true;
   result?: WriteResult;
-  /** After this, no node takes an attempt of it whose outcome is unknown. */
-  deadline?: number;
+  /** That which gave the result. */
+  delivery?: Delivery;
   /** While it is being delivered: ends it, and those that share its request, if they are in the way. */
   giveWay?: (() => boolean) | undefined;
   hasGivenWay?: true;
@@ -126,7 +126,7 @@ export class Turns {
     const delivery = new Delivery(this.#nodes, path, writes);
     const takeResults = (): void =>
       due.forEach((entry, place) => {
-        entry.deadline = delivery.doubtedDeadline;
+        entry.delivery = delivery;
         entry.settle((entry.result = delivery.results[place]!));
       });
     const giveWay = (): boolean => {
@@ -190,7 +190,7 @@ export class Turns {
     if (this.#withoutRoom.has(entry.id)) this.#setRoom(entry, true);
     const { call, id, next, wait, result } = entry;
     const isGivenUp = result ? hasFailed(entry) : !call.hasThrown;
-    if (result) this.#doubts.onEnded(entry.write, result, entry.deadline!);
+    if (result) this.#doubts.onEnded(entry.write, result, entry.delivery!);
     if (result?.snapshot && !isGivenUp) this.#losses.onSettled(entry.write, result.snapshot);
     if (wait !== undefined) {
       if (isGivenUp) this.#losses.add(wait);

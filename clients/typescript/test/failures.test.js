@@ -128,6 +128,24 @@ test('if it then finds no room, the next waits until no copy is valid', async (c
   assert.ok(requests.at(-1).headers['starling-sent'] - requests[0].headers['starling-deadline'] > 5500);
 });
 
+test('no unknown mark is sent for longer than its key lasts', async (context) => {
+  const start = performance.now();
+  let skippedMs;
+  // It ends long after the last attempt, so that no copy has to be waited out.
+  context.mock.method(performance, 'now', () => start + skippedMs + 200_000 * requests.length);
+  for (const retryForMs of [0, 3_600_000]) {
+    [replies, requests, skippedMs] = [[['unknown'], ['unknown'], ['unknown'], ['applied']], [], retryForMs];
+    const client = new Starling(nodes, { patienceMs: 30_000, retryForMs });
+    context.after(() => client.close());
+    let [outcome] = await outcomesAt(client, [MARK]);
+    while (outcome !== 'applied') [outcome] = await outcomesAt(client, [PLAIN]);
+    assert.deepEqual(
+      requests.flatMap(({ writes }) => writes),
+      [MARK, MARK, MARK, PLAIN],
+    );
+  }
+});
+
 test('a write without room gives way to the next after two attempts', async (context) => {
   const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 5000 });
   context.after(() => client.close());

@@ -15,16 +15,20 @@ FEWEST_IN_A_REQUEST = 50
 NO_ROOM_MS = 1000
 # No attempt is on its way for longer, even if it has no deadline or a node cannot read that.
 COPY_SECONDS = 90.0
+# The cluster keeps a mark's key for ten minutes, and the last attempt needs time to arrive.
+REPEATABLE_SECONDS = 480.0
 
 
 class Delivery:
     """It starts at once. `before_retry` runs whenever an attempt has left some of the `results` unsettled.
 
-    With `meant_at`, the writes are only for the space of that time, and invalid in one that was made since.
+    With `meant_at`, the writes are repeats, only for the space of that time, and invalid in one that was made since.
+    `first_at` is when they were first sent.
     """
 
     def __init__(self, nodes: Nodes, path: str, writes: list[Write], before_retry: Callable[[], None],
-                 meant_at: float = math.inf) -> None:
+                 meant_at: float = math.inf, first_at: float = math.inf) -> None:
+        self.first_at = min(first_at, time.monotonic())
         self.results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
         self._nodes = nodes
         self._path = path
@@ -63,6 +67,8 @@ class Delivery:
         results, places, most = self.results, list(range(len(self._writes))), len(self._writes)
         while places:
             async for attempt in self._nodes.attempts():
+                if time.monotonic() >= self.first_at + REPEATABLE_SECONDS:
+                    self._left_out.update(filter(self._needs_its_key, places))
                 if not (places := [place for place in places if place not in self._left_out]):
                     return
                 sent, start, self.is_resting = places[:most], time.monotonic(), False
@@ -90,6 +96,11 @@ class Delivery:
                     await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
             else:
                 break
+
+    def _needs_its_key(self, place: int) -> bool:
+        """Whether only that keeps another attempt from applying a second time."""
+        may_have_applied = self._meant_at < math.inf or self.results[place]["outcome"] == "unknown"
+        return may_have_applied and "key" in self._writes[place]
 
     async def _attempt(self, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
         self._open, attempt.meant_at = attempt, self._meant_at

@@ -5,7 +5,7 @@ import time
 from dataclasses import dataclass
 from typing import Callable, Collection
 
-from .delivery import COPY_SECONDS, LOAD_PATH, Delivery, finds_no_room
+from .delivery import COPY_SECONDS, LOAD_PATH, REPEATABLE_SECONDS, Delivery, finds_no_room
 from .messages import UNSETTLED, Write, WriteResult
 from .nodes import Nodes
 from .order import object_of
@@ -19,11 +19,13 @@ TAKEN_SECONDS = 3.0 + UNTIL_SECONDS
 @dataclass(slots=True)
 class Doubt:
     mark: Write
+    first_at: float
+    """When it was first sent."""
     ended_at: float = -math.inf
     """When its last call ended. A repeat is stamped so, and a space that was made since refuses it."""
     over_at: float = -math.inf
     may_repeat: bool = False
-    """False if it was withdrawn, finds no room, or its caller got an `until`. The next write then waits it out."""
+    """False if it was withdrawn, is too old, finds no room, or its caller got an `until`. It is then waited out."""
 
     @property
     def forget_at(self) -> float:
@@ -42,22 +44,22 @@ class Doubts:
         doubt = self.by_object.get(object_of(write))
         return doubt is not None and write != doubt.mark
 
-    def on_ended(self, write: Write, result: WriteResult, ended_at: float, deadline: float,
+    def on_ended(self, write: Write, result: WriteResult, ended_at: float, delivery: Delivery,
                  is_withdrawn: bool = False) -> None:
-        """Takes the deadline of its unknown attempts. Only a renewal lacks a key, and that revives nothing."""
+        """Only a renewal lacks a key, and that revives nothing."""
         if write.get("op") != "mark" or not write.get("key"):
             return
         id, now = object_of(write), time.monotonic()
         if result["outcome"] not in UNSETTLED:
             self.by_object.pop(id, None)
         elif result["outcome"] == "unknown":
-            unknown = self.by_object.setdefault(id, Doubt(write))
+            unknown = self.by_object.setdefault(id, Doubt(write, delivery.first_at))
             unknown.may_repeat |= not (is_withdrawn or "until" in result)
             unknown.ended_at = ended_at
-            over_at = now + UNTIL_SECONDS if "until" in result else deadline + TAKEN_SECONDS
+            over_at = now + UNTIL_SECONDS if "until" in result else delivery.doubted_deadline + TAKEN_SECONDS
             unknown.over_at = max(unknown.over_at, over_at)
         if doubt := self.by_object.get(id):
-            doubt.may_repeat &= not finds_no_room(result)
+            doubt.may_repeat &= not finds_no_room(result) and now < doubt.first_at + REPEATABLE_SECONDS
             asyncio.get_running_loop().call_later(doubt.forget_at - now, self._forget, id, doubt.forget_at)
 
     def may_repeat(self, id: str) -> bool:
@@ -65,10 +67,10 @@ class Doubts:
 
     async def repeat(self, ids: Collection[str]) -> None:
         """Those that may still be repeated afterwards have been tried for the usual time."""
-        by_millisecond: dict[int, list[Write]] = {}
+        by_millisecond: dict[int, list[Doubt]] = {}
         for doubt in (self.by_object[id] for id in ids if self.may_repeat(id)):
-            by_millisecond.setdefault(round(1000 * doubt.ended_at), []).append(doubt.mark)
-        await asyncio.gather(*(self._repeat(marks, ms / 1000) for ms, marks in by_millisecond.items()))
+            by_millisecond.setdefault(round(1000 * doubt.ended_at), []).append(doubt)
+        await asyncio.gather(*(self._repeat(doubts, ms / 1000) for ms, doubts in by_millisecond.items()))
 
     async def wait_out(self, ids: Collection[str]) -> None:
         for id in ids:
@@ -76,17 +78,19 @@ class Doubts:
                 await asyncio.sleep(doubt.over_at - time.monotonic())
                 self.by_object.pop(id, None)
 
-    async def _repeat(self, marks: list[Write], ended_at: float) -> None:
+    async def _repeat(self, doubts: list[Doubt], ended_at: float) -> None:
         """If they were live, a node would take their old stamp for a slow way, on which any write may be missing."""
         def spare_those_without_room() -> None:
             for place, result in enumerate(delivery.results):
                 if finds_no_room(result):
                     delivery.leave_out(place)
 
-        delivery = Delivery(self._nodes, LOAD_PATH, marks, spare_those_without_room, ended_at)
+        first_at = min(doubt.first_at for doubt in doubts)
+        marks = [doubt.mark for doubt in doubts]
+        delivery = Delivery(self._nodes, LOAD_PATH, marks, spare_those_without_room, ended_at, first_at)
         await delivery.end()
         for mark, result in zip(marks, delivery.results):
-            self.on_ended(mark, result, ended_at, delivery.doubted_deadline)
+            self.on_ended(mark, result, ended_at, delivery)
             if result["outcome"] not in UNSETTLED and "snapshot" in result:
                 self._on_settled(mark, result["snapshot"])
 

@@ -1,7 +1,6 @@
 """Keeps each object's writes in the order of the calls, also of calls that overlap."""
 import asyncio
 import collections
-import math
 import time
 from dataclasses import dataclass, field
 from typing import Any, Callable, Container, Coroutine, Iterable
@@ -41,8 +40,8 @@ class Entry:
     is_taken: bool = False
     is_skipped_for_room: bool = False
     result: WriteResult | None = None
-    deadline: float = -math.inf
-    """After this, no node takes an attempt of it whose outcome is unknown."""
+    delivery: Delivery | None = None
+    """That which gave the result."""
     give_way: Callable[[], bool] | None = None
     """While it is being delivered: ends it, and those that share its request, if they are in the way."""
     has_given_way: bool = False
@@ -158,7 +157,7 @@ class Turns:
         """Stops trying once all their calls have been cancelled."""
         def take_results() -> None:
             for entry, result in zip(due, delivery.results):
-                entry.result, entry.deadline = result, delivery.doubted_deadline
+                entry.result, entry.delivery = result, delivery
 
         def give_way() -> bool:
             if not delivery.is_resting or delivery.without_room < ATTEMPTS_BEFORE_GIVING_WAY:
@@ -234,8 +233,8 @@ class Turns:
         call = entry.batch.call
         is_over = call.is_over()
         is_given_up = entry.is_unsettled if entry.result else not is_over
-        if entry.result:
-            self._doubts.on_ended(entry.write, entry.result, time.monotonic(), entry.deadline, call.ended.cancelled())
+        if entry.result and entry.delivery:
+            self._doubts.on_ended(entry.write, entry.result, time.monotonic(), entry.delivery, call.ended.cancelled())
         if snapshot and not is_given_up:
             self._losses.on_settled(entry.write, snapshot)
         if entry.wait is not None and is_given_up and not call.ended.cancelled():

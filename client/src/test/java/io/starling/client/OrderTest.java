@@ -224,6 +224,32 @@ class OrderTest extends TwoGateways {
                 .isBetween(5_500L, 6_500L);
     }
 
+    /** The cluster forgets its key after ten minutes, and it would then apply a second time. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void noUnknownMarkIsSentForLongerThanItsKeyLasts(int retrySeconds) {
+        long startNanos = time.nanos();
+        List<Long> seconds = new ArrayList<>();
+        first.onWrite = (request, replies) -> {
+            boolean marks = request.getWrites(0).hasMark();
+            seconds.addAll(marks ? List.of((time.nanos() - startNanos) / 1_000_000_000) : List.of());
+            replies.onNext(reply(request, marks ? Outcome.UNKNOWN : Outcome.APPLIED));
+        };
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofSeconds(retrySeconds)));
+        CompletableFuture<WriteResult> claim = client.write(CLAIM);
+
+        for (int seq = 1; seq <= 22; seq++) {
+            time.advance(30_000);
+            var unused = client.write(plain("van", seq));
+        }
+        boolean hasEnded = claim.isDone();
+        answer(Outcome.APPLIED);
+
+        assertThat(time.await(client.write(removal(99))).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(hasEnded).isTrue();
+        assertThat(Collections.max(seconds)).isBetween(400L, 500L);
+    }
+
     /** A node of 0.8.0 would end the call for that field. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

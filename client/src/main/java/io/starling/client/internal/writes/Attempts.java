@@ -14,11 +14,15 @@ final class Attempts {
     /** From then on no node takes a copy of those whose outcome is unknown. */
     long doubtedDeadlineNanos = Long.MIN_VALUE;
 
+    /** When the first left. A repeat goes by its mark's. */
+    long firstNanos = Long.MAX_VALUE;
+
     /** How many have found no room. */
     int withoutRoom;
 
-    /** The deadline is {@link Batch#NEVER} if it has none. */
-    void onSent(String gateway, long number, long deadlineNanos) {
+    /** The deadline is the highest number if it has none. */
+    void onSent(String gateway, long number, long now, long deadlineNanos) {
+        firstNanos = Math.min(firstNanos, now);
         sent.add(new Attempt(gateway, number));
         lastDeadlineNanos = deadlineNanos;
     }

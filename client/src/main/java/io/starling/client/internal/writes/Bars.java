@@ -19,36 +19,35 @@ public final class Bars {
     /** By the hash of an id, and then by that, which few writes have to spell out. */
     private final Map<Long, Map<String, Refusal>> refusals = new HashMap<>();
 
-    void add(Submission submission, int index, Refusal refusal) {
-        refusals.computeIfAbsent(submission.idHash(index), none -> new HashMap<>(2))
-                .put(idOf(submission, index), refusal);
+    void add(WritePage page, int index, Refusal refusal) {
+        refusals.computeIfAbsent(page.idHash(index), none -> new HashMap<>(2)).put(idOf(page, index), refusal);
     }
 
     @Nullable
-    Refusal of(Submission submission, int index) {
-        Map<String, Refusal> alike = refusals.get(submission.idHash(index));
-        return alike == null ? null : alike.get(idOf(submission, index));
+    Refusal of(WritePage page, int index) {
+        Map<String, Refusal> alike = refusals.get(page.idHash(index));
+        return alike == null ? null : alike.get(idOf(page, index));
     }
 
-    boolean stopNone(Submission submission, int from, int to) {
+    boolean stopNone(WritePage page, int from, int to) {
         for (int index = from; index < to && !refusals.isEmpty(); index++) {
-            if (refusals.containsKey(submission.idHash(index))) {
+            if (refusals.containsKey(page.idHash(index))) {
                 return false;
             }
         }
         return true;
     }
 
-    void liftFor(Submission submission) {
-        for (int index = 0; index < submission.size(); index++) {
-            Map<String, Refusal> alike = refusals.get(submission.idHash(index));
-            if (alike != null && alike.remove(idOf(submission, index)) != null && alike.isEmpty()) {
-                refusals.remove(submission.idHash(index));
+    void liftFor(WritePage page, int size) {
+        for (int index = 0; index < size; index++) {
+            Map<String, Refusal> alike = refusals.get(page.idHash(index));
+            if (alike != null && alike.remove(idOf(page, index)) != null && alike.isEmpty()) {
+                refusals.remove(page.idHash(index));
             }
         }
     }
 
-    private static String idOf(Submission submission, int index) {
-        return Packing.spelled(submission.sheet(), index).getId();
+    private static String idOf(WritePage page, int index) {
+        return WritePage.spelled(page.sheet, index).getId();
     }
 }

@@ -1,10 +1,8 @@
 package io.starling.client.internal.writes;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.WriteRows;
-import io.starling.api.v1.Write;
 import io.starling.client.internal.transport.Loop;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,10 +25,16 @@ final class Doubts {
     /** No attempt is on its way for longer, even if it has no deadline or a node cannot read that. */
     private static final long COPY_NANOS = 90_000 * Loop.MILLI;
 
+    /** The cluster keeps a key for ten minutes, and the last attempt needs time to arrive. */
+    private static final long REPEATABLE_NANOS = 480_000 * Loop.MILLI;
+
     private final Map<Long, Doubt> byObject = new HashMap<>();
 
     static final class Doubt {
         private final ByteString mark;
+
+        /** When its first attempt left. */
+        long firstNanos = Batch.NEVER;
 
         /** When its last call ended. */
         private long endedNanos;
@@ -38,7 +42,7 @@ final class Doubts {
         /** It cannot apply from then on. */
         long overNanos = Long.MIN_VALUE;
 
-        /** False if it finds no room, or its caller was given an {@code until}, after which it must not apply. Then the next write waits. */
+        /** False if it is too old or finds no room, or its caller was given an {@code until}, after which it must not apply. Then the next write waits. */
         boolean mayRepeat;
 
         /** It has been repeated in vain for the calls up to this time. */
@@ -83,24 +87,27 @@ final class Doubts {
     void onGivenUp(Batch batch, Submission submission, int from, int to, long now) {
         for (int index = from; index < to; index++) {
             if (submission.goesAlone(index) && submission.results.wasUnknown(index)) {
-                add(submission, index, batch.attempts.doubtedDeadlineNanos, now);
+                add(submission, index, batch.attempts, now);
             }
-            Doubt doubt =
-                    batch.findsNoRoom && submission.goesAlone(index) ? byObject.get(submission.idHash(index)) : null;
+            Doubt doubt = submission.goesAlone(index) && (batch.findsNoRoom || isTooOld(batch, now))
+                    ? byObject.get(submission.idHash(index))
+                    : null;
             if (doubt != null) {
                 doubt.mayRepeat = false;
             }
         }
     }
 
-    private void add(Submission submission, int index, long deadlineNanos, long now) {
-        ByteString write = WriteRows.spell(submission.sheet(), index);
-        if (hasKey(write)) {
+    private void add(Submission submission, int index, Attempts attempts, long now) {
+        if (hasKey(submission, index)) {
+            ByteString write = WriteRows.spell(submission.sheet(), index);
+            long deadlineNanos = attempts.doubtedDeadlineNanos;
             boolean hasUntil = submission.results.get(index).until() != 0;
             long leftNanos = hasUntil
                     ? UNTIL_NANOS
                     : deadlineNanos == Batch.NEVER ? COPY_NANOS : deadlineNanos + TAKEN_NANOS - now;
             Doubt doubt = byObject.computeIfAbsent(submission.idHash(index), absent -> new Doubt(write));
+            doubt.firstNanos = Math.min(doubt.firstNanos, attempts.firstNanos);
             doubt.endedNanos = Math.min(now, submission.stampNanos);
             doubt.mayRepeat |= !hasUntil;
             doubt.overNanos = Math.max(doubt.overNanos, now + leftNanos);
@@ -122,12 +129,20 @@ final class Doubts {
                         doubt -> doubt.overNanos <= now && (!doubt.mayRepeat || doubt.endedNanos + COPY_NANOS <= now));
     }
 
+    /** Whether the cluster may have forgotten the keys of a batch's marks before another attempt would reach it. */
+    static boolean isTooOld(Batch batch, long now) {
+        return batch.attempts.firstNanos <= now - REPEATABLE_NANOS;
+    }
+
+    /** Whether only its key keeps another attempt from applying a second time. */
+    static boolean needsItsKey(Submission submission, int index) {
+        return submission.goesAlone(index)
+                && (submission.isRepeat || submission.results.wasUnknown(index))
+                && hasKey(submission, index);
+    }
+
     /** Only a renewal lacks one, and a late copy of that revives nothing. */
-    private static boolean hasKey(ByteString write) {
-        try {
-            return !Write.parseFrom(write).getMark().getKey().isEmpty();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The client cannot read a write that it has encoded", e);
-        }
+    private static boolean hasKey(Submission submission, int index) {
+        return !WritePage.spelled(submission.sheet(), index).getMark().getKey().isEmpty();
     }
 }

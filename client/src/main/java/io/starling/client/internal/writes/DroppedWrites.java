@@ -107,7 +107,7 @@ final class DroppedWrites {
             }
             Handover handover = own.hasRoom() ? own : null;
             if (handover != null) {
-                handover.add(Packing.spelled(sheet, index), nowNanos);
+                handover.add(WritePage.spelled(sheet, index), nowNanos);
             }
             int rank = rank(sheet, index);
             long key = key(submission, index);
@@ -216,7 +216,7 @@ final class DroppedWrites {
     /** The later report lends its id and its place, which cannot count under an older seq. */
     private void overtake(int at, Sheet sheet, int row) {
         distinctTags.get(tags(at)).ifPresent(tags -> {
-            Write write = Packing.spelled(sheet, row).toBuilder()
+            Write write = WritePage.spelled(sheet, row).toBuilder()
                     .setSeq(entries[at + SEQ])
                     .setTags(tags)
                     .clearFields()

@@ -75,7 +75,7 @@ final class Names {
 
         private void add(Submission submission, int index, long waited) {
             places.add(new Place(submission, index));
-            writes.add(Packing.spelled(submission.sheet(), index));
+            writes.add(WritePage.spelled(submission.sheet(), index));
             bytes += submission.length(index);
             waitedNanos = Math.max(waitedNanos, waited);
         }

@@ -1,10 +1,8 @@
 package io.starling.client.internal.writes;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
-import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.internal.transport.Slices;
@@ -23,7 +21,7 @@ public final class Packing {
     public Slices encode(WriteRequest.Builder request, Batch batch, int packing) {
         if (packing < WriteRows.PACKING) {
             Sheet rows = rowsOf(batch);
-            IntStream.range(0, rows.rows()).forEach(row -> request.addWrites(spelled(rows, row)));
+            IntStream.range(0, rows.rows()).forEach(row -> request.addWrites(WritePage.spelled(rows, row)));
             return Slices.of(request.build().toByteArray());
         }
         Slices encoded = Slices.of(request.build().toByteArray());
@@ -81,13 +79,5 @@ public final class Packing {
         gathered.clear();
         batch.runs.forEach(run -> gathered.addAll(run.submission.sheet(), run.from, run.to));
         return gathered;
-    }
-
-    static Write spelled(Sheet rows, int row) {
-        try {
-            return Write.parseFrom(WriteRows.spell(rows, row));
-        } catch (InvalidProtocolBufferException impossible) {
-            throw new IllegalStateException(impossible);
-        }
     }
 }

@@ -13,7 +13,7 @@ public final class Submission {
 
     private static final int BYTES_PER_CALL = 700;
 
-    private final WritePage page;
+    final WritePage page;
 
     private final int size;
     private final long memoryBytes;

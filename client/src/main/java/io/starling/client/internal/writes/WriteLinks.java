@@ -529,7 +529,7 @@ final class WriteLinks {
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(batch.stampNanos(now));
             long deadline = sent == 0 ? 0 : clock.millisAt(now) + validNanos(batch) / Loop.MILLI;
-            batch.attempts.onSent(gateway, newestNumber, sent == 0 ? Batch.NEVER : now + validNanos(batch));
+            batch.attempts.onSent(gateway, newestNumber, now, sent == 0 ? Batch.NEVER : now + validNanos(batch));
             var head = batch.head(newestNumber, sent, deadline);
             // A node would take a live repeat's old stamp for a slow way, on which any write may be missing.
             head = batch.isRepeat() && takesNotLive ? head.setNotLive(true) : tellMissing(head, now);

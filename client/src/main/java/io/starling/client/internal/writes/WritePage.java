@@ -1,8 +1,10 @@
 package io.starling.client.internal.writes;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.Write;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -71,6 +73,10 @@ public final class WritePage {
         return sheet.add();
     }
 
+    long idHash(int row) {
+        return idHashes[row] >>> 1;
+    }
+
     /** The last row has all its cells. */
     public void complete() {
         int row = sheet.rows() - 1;
@@ -96,5 +102,13 @@ public final class WritePage {
 
     long memoryBytes() {
         return sheet.capacityBytes() + (long) starts.length * (Integer.BYTES + Long.BYTES);
+    }
+
+    static Write spelled(Sheet rows, int row) {
+        try {
+            return Write.parseFrom(WriteRows.spell(rows, row));
+        } catch (InvalidProtocolBufferException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 }

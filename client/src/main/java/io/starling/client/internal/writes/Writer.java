@@ -25,6 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -358,7 +359,7 @@ public final class Writer implements WriteLinks.Listener {
         inboxBacklog -= submission.size();
         names.onWrites(submission.size());
         if (submission.bars != null && submission.liftsBars) {
-            submission.bars.liftFor(submission);
+            submission.bars.liftFor(submission.page, submission.size());
         }
         return submission;
     }
@@ -388,7 +389,7 @@ public final class Writer implements WriteLinks.Listener {
                 boolean usual = submission.garbled.isEmpty()
                         && filling.fits(submission, next, end)
                         && doubts.stopNone(submission, next, end)
-                        && (submission.bars == null || submission.bars.stopNone(submission, next, end));
+                        && (submission.bars == null || submission.bars.stopNone(submission.page, next, end));
                 int free = usual ? holders.claimWhileFree(submission, next, end, filling) : next;
                 if (free > next) {
                     filling.add(submission, next, free, countsFromNanos);
@@ -411,7 +412,7 @@ public final class Writer implements WriteLinks.Listener {
             settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
             return;
         }
-        Bars.Refusal bar = submission.bars == null ? null : submission.bars.of(submission, index);
+        Bars.Refusal bar = submission.bars == null ? null : submission.bars.of(submission.page, index);
         if (bar != null) {
             submission.results.markNoRoom(index, bar);
             settle(submission, index, Outcome.REFUSED, 0, error(bar.reason()));
@@ -433,6 +434,7 @@ public final class Writer implements WriteLinks.Listener {
         } else {
             Submission repeat = doubt.repeatFor(submission, index);
             var alone = new Batch(0);
+            alone.attempts.firstNanos = doubt.firstNanos;
             if (holders.claim(repeat, 0, alone) == null) {
                 alone.takeOver(repeat, 0, countsFromNanos);
                 enqueue(alone);
@@ -478,7 +480,7 @@ public final class Writer implements WriteLinks.Listener {
         long now = loop.now();
         sparing.onTick();
         if (live && !stopsAtFailure && !resting.isEmpty()) {
-            resting.stream().filter(GivingWay::isDue).toList().forEach(batch -> giveWay(batch, now));
+            resting.stream().filter(GivingWay::isDue).toList().forEach(this::giveWay);
         }
         if (leftInInbox && !behindInbox) {
             takeIn();
@@ -595,6 +597,9 @@ public final class Writer implements WriteLinks.Listener {
             ready.addFirst(resting.remove());
         }
         while (!closed && !ready.isEmpty()) {
+            if (Doubts.isTooOld(ready.element(), now) && endSome(ready.element(), ready, Doubts::needsItsKey)) {
+                continue;
+            }
             excuseWait(ready.element());
             if (stopped != null) {
                 onDenied(stopped);
@@ -644,7 +649,7 @@ public final class Writer implements WriteLinks.Listener {
                 if (retry.findsNoRoom && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
                     run.submission.results.markNoRoom(index, lackOfRoom);
                     if (run.submission.bars != null) {
-                        run.submission.bars.add(run.submission, index, lackOfRoom);
+                        run.submission.bars.add(run.submission.page, index, lackOfRoom);
                     }
                 }
                 switch (outcome) {
@@ -767,24 +772,30 @@ public final class Writer implements WriteLinks.Listener {
         conclude(batch, rest);
     }
 
-    /** Ends those writes of a resting batch that {@link GivingWay} names. */
-    private void giveWay(Batch batch, long now) {
-        var way = new GivingWay(batch);
+    private void giveWay(Batch batch) {
+        if (!endSome(batch, resting, new GivingWay(batch)::ends)) {
+            batch.waitingAtLastLook = batch.waitingWrites();
+        }
+    }
+
+    /** Gives these writes of a batch up, and if there are any, takes it out of its queue. */
+    private boolean endSome(Batch batch, Queue<Batch> queue, BiPredicate<Submission, Integer> ends) {
+        long now = loop.now();
+        long triedNanos = batch.triedNanos(now);
         Batch rest = batch.rest();
         WriteDetail cause = error(batch.reason);
         batch.forEach((submission, index) -> {
-            if (way.ends(submission, index)) {
-                drop(batch, submission, index, index + 1, cause, now, now);
+            if (ends.test(submission, index)) {
+                drop(batch, submission, index, index + 1, cause, triedNanos, now);
             } else {
-                rest.takeOver(submission, index, now);
+                rest.takeOver(submission, index, triedNanos);
             }
         });
         if (rest.size() < batch.size()) {
-            resting.remove(batch);
+            queue.remove(batch);
             conclude(batch, rest);
-        } else {
-            batch.waitingAtLastLook = batch.waitingWrites();
         }
+        return rest.size() < batch.size();
     }
 
     /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
