@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-class CallerFilesTest {
+class FileTableTest {
     @Test
     @EnabledOnOs(OS.LINUX)
     void theKernelsTableIsGrownAheadAndAllFilesAreFreeAgain() throws IOException {
