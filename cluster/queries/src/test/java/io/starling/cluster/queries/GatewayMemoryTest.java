@@ -6,6 +6,7 @@ import static io.starling.cluster.queries.Callers.square;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Query;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,35 @@ final class GatewayMemoryTest {
             subscriber.unwatch("q" + i);
         }
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
+    }
+
+    @Test
+    void thoseThatAreSetAsideInAShortageComeBackWhenItIsOver() {
+        Rig rig = new Rig(1, 5, 4 << 20);
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        tagCarsInTheCorner(rig, "free");
+        for (int i = 0; i < 620; i++) {
+            Query.Builder query = nearest(Town.STEP_E7 + i, 3).toBuilder();
+            query.getFilterBuilder().addNone("taken").addNone("shuns-" + i);
+            subscriber.watch("q" + i, query.build(), false, 0);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(500))).isTrue();
+
+        tagCarsInTheCorner(rig, "taken");
+        rig.world.runFor(millis(3000));
+        assertThat(subscriber.allFresh()).as("not all fit").isFalse();
+
+        tagCarsInTheCorner(rig, "free");
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
+        assertThat(subscriber.ending).isEmpty();
+    }
+
+    private static void tagCarsInTheCorner(Rig rig, String tag) {
+        for (int car = 0; car < 5; car++) {
+            rig.town.report(car, Town.STEP_E7, Town.STEP_E7, tag);
+        }
+        rig.world.runFor(millis(50));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.parts.PartIds;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Hosts;
@@ -182,8 +183,7 @@ final class Placer {
             queue.onPlaced(plan);
             return;
         }
-        // As for a large query, since their merges will grow too.
-        if (plan.homeless && !plan.audience.room().fits((boxes.size() - 1L) * plan.search.partBytes, true)) {
+        if (!hasRoomFor(plan, boxes.size())) {
             queue.onPlaced(plan);
             onLackOfRoom.accept(plan);
             return;
@@ -207,6 +207,18 @@ final class Placer {
             startArea(plan);
         }
         plan.charge();
+    }
+
+    /** Any other plan grows as it needs to. */
+    private static boolean hasRoomFor(Plan plan, int boxes) {
+        QueryRoom room = plan.audience.room();
+        long moreBytes = (long) (boxes - Math.max(1, plan.parts)) * plan.search.partBytes;
+        if (plan.trouble != null && plan.trouble.isLackOfRoom()) {
+            // It may have half of what queries may pass the limit by, since those on borders need that in a full room.
+            return moreBytes <= Math.max(0, room.spareBytes(false) - room.limitBytes() / 8);
+        }
+        // As for a large query, since their merges will grow too.
+        return !plan.homeless || room.fits(moreBytes, true);
     }
 
     /** Its reader gets a reset, at no snapshot before one at which it was exact. */

@@ -225,6 +225,13 @@ final class Reach {
         remember(plan);
     }
 
+    /** Has it find its reach anew, from close by. */
+    static void forget(Plan plan) {
+        plan.idealMeters = Math.min(plan.search.limitMeters, UNKNOWN_METERS);
+        plan.blindTries = 0;
+        plan.exploring = true;
+    }
+
     /** Sets that of one whose mirror does not reach as far as its members, which may be at this distance. */
     static void outgrow(Plan plan, double meters) {
         plan.idealMeters = withMargin(plan.search, meters);

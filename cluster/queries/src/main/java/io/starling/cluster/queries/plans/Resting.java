@@ -77,6 +77,10 @@ final class Resting {
             return cause == Cause.HOST_TIME ? load : 0;
         }
 
+        boolean isLackOfRoom() {
+            return cause == Cause.GATEWAY_MEMORY;
+        }
+
         private Strain.Fill fill(long nowNanos) {
             if (nowNanos - endNanos >= Math.max(2 * OVERDUE_NANOS, halvingNanos())) {
                 return Strain.Fill.FULL;
@@ -145,8 +149,9 @@ final class Resting {
         }
     }
 
-    /** Takes a plan that is waiting to be placed. */
+    /** Takes a nearest plan that is waiting to be placed. It comes back to its own box, since it may by then need no more. */
     void setAsideForMemory(Plan plan, long nowNanos) {
+        Reach.forget(plan);
         rest(plan, noteTrouble(plan, Cause.GATEWAY_MEMORY, null, 0, nowNanos));
     }
 
