@@ -61,6 +61,7 @@ final class Spool {
                     failure.toString());
             throw failure;
         }
+        Workers.giveWay();
     }
 
     /** One of the last is enough to answer the lines that were taken. */

@@ -12,6 +12,7 @@ import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Places;
+import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.CallerFiles;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
@@ -122,21 +123,22 @@ public final class Standby {
             AdminPort admin,
             Supplier<Grants> grants,
             @Nullable SslContext tls,
-            Executor resolver,
+            Workers workers,
             Loops loops,
             LiveWriters writers,
             long keptBytes) {
         this.admin = admin;
         this.tls = tls;
-        this.resolver = resolver;
+        resolver = workers;
+        Executor parser = task -> workers.execute(new Workers.Line("", Workers.Kind.WRITES), task);
         home = loops.acceptor();
         room = new Budget("copies of writes", keptBytes);
-        lost = new KeptWrites(writers, room, loops::nanos, resolver);
+        lost = new KeptWrites(writers, room, loops::nanos, parser);
         lost.giveUp();
         ofLinks = new GatewayLink.Home(
                 admin,
                 grants,
-                () -> new KeptWrites(writers, room, loops::nanos, resolver),
+                () -> new KeptWrites(writers, room, loops::nanos, parser),
                 home,
                 loops::nanos,
                 loops::pollAll,
