@@ -16,3 +16,4 @@ A longer stay than 8 s would have kept a node from work for a minute after an op
 **Cost.** After a third quick restart, a node now waits 8 s for clients and regions too, as it did for copies and a vote. A new leader must see the three lives for itself.
 
 **Tests.** `HeadcountTest.aNodeThatFlapsDelaysNoGrowthAndGetsNoRole` and `norDoNodesThatRestartInTurnStopIt` failed before. On real processes all 640,000 objects were stored, with restarts and with stalls.
+The simulation had mended every fault before it asked for three copies. With `REPAIR` two outages overlap and a node flaps, unmended. Three of four such seeds failed with the leader from before, mostly since the node that stalled kept its copies.

@@ -10,7 +10,7 @@ K150 was seen in a drill of 45 machines, and K151 in a scripted test. The indepe
 
 - While it holds, nobody is newly called slow for lateness, nor silent while it is still heard. Dead nodes and bad links count as before.
 - If over a quarter of the gateways are overdue with their answers and yet follow the cuts, none of those is silent.
-- A leader that gives up for its slowness leaves its delay in its record. One that is at most twice as late as two such leaders stays (`SlowLeaders`). The records go once a leader has kept up for 16 s.
+- A leader that gives up for its slowness leaves its delay in its record. One that is at most twice as late as two such leaders stays (`SlowLeaders`). Voters without such a record succeed first: on real processes the lead had else gone twice between two of them. The records go once a leader has kept up for 16 s.
 
 **The exception.** A far leader makes every host look late, so with the plain rule it would never have left. A leader whose own delay is 25 ms, and stands out among the voters, is therefore not excused. At 50 ms, `CutterTest.aLeaderBehindASlowNetworkHandsOver` failed.
 
@@ -19,4 +19,4 @@ K150 was seen in a drill of 45 machines, and K151 in a scripted test. The indepe
 **Cost.** A starved node keeps its regions for as long as an overload lasts, and 6 s more. Its twins serve meanwhile. A node that is heard but hears nobody stays listed in an overload until it is removed.
 The record has one more field, which 0.8.0 ignores.
 
-**Tests.** `OverloadTest`, and `CutterTest.andComesToRest`. Neither bug had a script, and neither was shown on real processes.
+**Tests.** `OverloadTest`, and `CutterTest.andComesToRest`. On three real processes, with each leader stopped for 45 ms in every 60, the lead came to rest. K150 was not shown on real processes, and its drill was not run again.

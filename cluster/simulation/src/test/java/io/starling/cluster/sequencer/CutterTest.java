@@ -320,6 +320,24 @@ class CutterTest {
     }
 
     @Test
+    void afterEachVoterHasHadOneTurn() {
+        found(1);
+        List<String> leaders = new ArrayList<>(List.of(leader));
+        for (int i = 0; i < 1_000; i++) {
+            String before = leader;
+            world.node(before).pause();
+            world.runFor(millis(45));
+            world.node(before).resume();
+            world.runFor(millis(15));
+            if (!leader.equals(before)) {
+                leaders.add(leader);
+            }
+        }
+
+        assertThat(leaders).containsExactlyInAnyOrderElementsOf(VOTERS);
+    }
+
+    @Test
     void butMovesAgainOnceALeaderHasKeptUp() {
         lateHandOversOfSlowLeaders(1_000);
         world.runFor(millis(30_000));

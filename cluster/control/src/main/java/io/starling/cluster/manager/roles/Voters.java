@@ -40,10 +40,12 @@ public final class Voters {
             return Optional.empty();
         }
         // One with a bad link would remove the node at its other end.
+        // One that was slow when it led may well be so again.
         // One that has just restarted runs slow code, and is busy taking up its work.
         return configuration.membersAmong(voters).stream()
                 .filter(Spread::isFit)
                 .sorted(Comparator.comparing((NodeRecord voter) -> links.hasBad(Configuration.name(voter)))
+                        .thenComparingLong(NodeRecord::getLeadDelayNanos)
                         .thenComparingLong(NodeRecord::getAdmission))
                 .map(Configuration::name)
                 .filter(voter -> wanted.contains(voter) && !lagging.contains(voter))
