@@ -25,6 +25,18 @@ A step below level 6 can add any number of visits, so it is taken by one copy at
 
 The process used the same CPU time, and now keeps all five cores busy.
 
+A small log gains nothing, since its time goes on cold code. Three small nodes on five overloaded cores read theirs in 3.7 to 5.8 s before, and 4.6 to 5.9 s after.
+
+## At the full load
+
+Six nodes and the bench shared one machine of 32 cores. All nodes were killed under the load, their files were dropped from the page cache, and they were started again. The old code did not run here, so its 29 to 73 s on six machines are no control.
+
+| Load | First acknowledged write | Reading the log | Changes of the leader in the next 55 s |
+|---|---|---|---|
+| `rush` | 8.2, 5.5, 5.4 s | 3.5 to 5.8 s | 0 |
+| `fences` | 16.9, 15.7, 15.4 s | 12.5 to 16.6 s | 0 |
+
+`status` never named `recover`. With `fences`, all writes applied 55 s after the second of those restarts, but **results were still stale**, on cores that were nearly full.
 A restart of 200 nodes had once left results stale for 36 s ([661](661-the-last-runs-on-many-machines.md)). That was not run again.
 
 ## Not chosen

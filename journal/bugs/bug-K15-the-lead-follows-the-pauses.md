@@ -8,7 +8,7 @@
 A voter whose own timer is late waits longer for the leader, but forgot that after one calm second, and did not look while it led. So every pause of a leader elected the next.
 
 **Fix.** Each seat notes its own stalls of 75 to 550 ms, also as the leader (`Stalls`). While they keep coming, over a second and under 15 s apart, it waits that much longer. One such voter cannot hold up an election among five, and a single spell of trouble is forgotten as before.
-The same run then had 0 and 2 changes. Both of those followed 18 s without a pause.
+The same run then had 0 and 2 changes. Both came after the pauses had ceased for a while. [At the full load](../1300-replay-on-all-cores.md#at-the-full-load), the leader stayed in six restarts of six.
 
 **Rejected.** A longer timeout for all, or a longer memory of any late timer. Either would slow every failover on a busy machine.
 
