@@ -6,10 +6,10 @@
 
 **Cause.** One answer served two questions. A readiness probe must not fail with a neighbour, so the first 200 was latched, and a rolling restart got the same latch. Apart from that, "settled" meant only that no repair was under way.
 
-**Fix.** `/settledz` asks the leader each time. `NextStop` objects to a node that is stopping, a stalled disk, copies that share a zone or machine of three, a weak voter, a bare majority and a bad link. It never objects to a layout as such, or a cluster on two machines could not be rolled. `status` prints the same reason. The latch stays under `?once=true`.
+**Fix.** `/settledz` asks the leader each time. `NextStop` objects to a node that is stopping, one that is too slow for its port, vote or copies (which an independent test of this fix, run by a model, found missing), a stalled disk, copies that share a zone or machine of three, a weak voter, a bare majority and a bad link. It never objects to a layout as such, or a cluster on two machines could not be rolled. `status` prints the same reason. The latch stays under `?once=true`.
 
 That is the default for the `User-Agent` of Kubernetes' probes. With a new path alone, whoever changed only the image would have had every pod turn unready when one died.
 
 **Cost.** Each call is a status from the leader, though calls at one node share a request. A rolling restart waits while a third zone or machine is away, until that returns or is retired.
 
-**Test.** `HttpProtocolTest.aNodeIsNoLongerSettledOnceAnotherHasDied` failed before. `NextStopTest` waits for `unsettled` to be empty, which was all that `/settledz` read, and finds an obstacle then.
+**Test.** `HttpProtocolTest.aNodeIsNoLongerSettledOnceAnotherHasDied` failed before. `NextStopTest` waits for `unsettled` to be empty, which was all that `/settledz` read, and finds an obstacle then. `WithdrawalTest` has the slow node.

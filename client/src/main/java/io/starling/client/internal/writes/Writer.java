@@ -60,8 +60,6 @@ public final class Writer implements WriteLinks.Listener {
     /** In place of the time at which writes are given up, if no gateway would take them. They make nothing stale. */
     private static final long DENIED = Long.MAX_VALUE;
 
-    private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
-
     private static final String IN_DOUBT =
             "An earlier mark on this object has no outcome yet, and might apply after this write";
 
@@ -70,6 +68,7 @@ public final class Writer implements WriteLinks.Listener {
         void keep(Submission submission, int index, long countsFromNanos);
     }
 
+    private final BacklogCause backlogCause = new BacklogCause();
     private final Loop loop;
     private final WriteLinks links;
     private final long lingerNanos;
@@ -368,7 +367,7 @@ public final class Writer implements WriteLinks.Listener {
     private void shedInbox(long wanted, long now) {
         long kept = Math.max(wanted, inboxBacklog - SHED_PER_TURN);
         var unsent = new Batch(0);
-        WriteDetail cause = error(OVERLOADED);
+        WriteDetail cause = error(backlogCause.at(now));
         for (Submission call = inbox.peek();
                 call != null
                         && inboxBacklog > kept
@@ -620,6 +619,7 @@ public final class Writer implements WriteLinks.Listener {
         if (broken != null) {
             return;
         }
+        backlogCause.onReason(reply.getReason(), loop.now());
         Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
         // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
@@ -749,7 +749,10 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private void giveUp(Batch batch, long now) {
-        giveUp(batch, batch.failures > 0 ? batch.reason : overload.lasts(now) ? OVERLOADED : links.trouble(), now);
+        giveUp(
+                batch,
+                batch.failures > 0 ? batch.reason : overload.lasts(now) ? backlogCause.at(now) : links.trouble(),
+                now);
     }
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
@@ -817,7 +820,8 @@ public final class Writer implements WriteLinks.Listener {
     /** In overload most are overdue, and would only hold their objects against newer writes. To wait for one answer is no backlog. */
     private void admit(Batch waiting, long triedNanos) {
         long now = loop.now();
-        WriteDetail cause = !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(OVERLOADED) : null;
+        WriteDetail cause =
+                !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(backlogCause.at(now)) : null;
         for (Batch.Run run : waiting.runs) {
             if (cause != null && isOverdue(waiting, run.submission.submittedNanos + links.answerNanos(), now)) {
                 shed(waiting, run.submission, run.from, run.to, cause, triedNanos, now, this::admitOne);

@@ -8,6 +8,7 @@ import io.starling.cluster.state.Place;
 import io.starling.cluster.state.Places;
 import io.starling.cluster.state.Span;
 import io.starling.cluster.wire.CutNews;
+import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Shard;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ final class NextStop {
     /** What to wait for, once no {@linkplain Stops#repair repair} is under way. */
     Optional<String> obstacle() {
         return stopping()
+                .or(this::unfitNode)
                 .or(this::stalledDisk)
                 .or(this::crowdedCopies)
                 .or(this::weakVoter)
@@ -44,6 +46,24 @@ final class NextStop {
                 .filter(Stops::isStopping)
                 .map(node -> Configuration.name(node) + " is stopping")
                 .findFirst();
+    }
+
+    /** Commits or callers would have to wait for it. */
+    private Optional<String> unfitNode() {
+        return configuration.members().stream()
+                .filter(node -> node.getWithdrawn() || (isSlow(node) && isNeeded(node)))
+                .map(node -> Configuration.name(node) + " is too slow to stand in for another node")
+                .findFirst();
+    }
+
+    private boolean isSlow(NodeRecord node) {
+        return node.getHealth() == NodeRecord.Health.SLOW
+                || news.getTrailingList().contains(Configuration.name(node));
+    }
+
+    private boolean isNeeded(NodeRecord node) {
+        String name = Configuration.name(node);
+        return news.getVotersList().contains(name) || configuration.keepers().contains(name);
     }
 
     private Optional<String> weakVoter() {

@@ -48,6 +48,8 @@ class WithdrawalTest {
         assertThat(closings).containsExactly(victim);
         assertThat(nodes.status(leader).orElseThrow().getProblemsList())
                 .anyMatch(problem -> problem.contains(victim + " is too slow"));
+        assertThat(nodes.status(leader).orElseThrow().getStopObstacle())
+                .matches(victim + " (is too slow|does not answer).*");
 
         delay(victim, 0);
         assertThat(write(1_000 + 4 * eachWayMs)).containsOnly(false);
