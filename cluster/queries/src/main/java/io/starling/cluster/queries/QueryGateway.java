@@ -284,6 +284,7 @@ final class QueryGateway implements Actor {
         plans.consultScouts();
         news |= plans.serveGuests();
         plans.publishFollowed();
+        streams.beforeSnapshot(follows.published());
         batches.reply();
         oneShots.reply();
         if (newsDue || (news && hosts.areLevel())) {

@@ -30,6 +30,9 @@ final class Rider implements QueryPort.Subscriber {
     /** Takes each query that a progress calls fresh, with the seq of its centre. */
     ObjLongConsumer<String> onFresh = (name, seq) -> {};
 
+    /** Takes each query that a progress speaks for, fresh or not, with its snapshot. */
+    ObjLongConsumer<String> onExact = (name, snapshot) -> {};
+
     long nowMs = START_MS;
     long pongMs;
     StaleCause cause = StaleCause.getDefaultInstance();
@@ -74,6 +77,14 @@ final class Rider implements QueryPort.Subscriber {
         return new TreeSet<>(stale);
     }
 
+    /** The seq of its centre, or 0 if that is absent. */
+    long centreOf(String name) {
+        return centres.entrySet().stream()
+                .filter(centre -> name.equals(names.get(centre.getKey())))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
     /** Those that the last progress has left stale. */
     Set<String> marked() {
         Set<String> some = new TreeSet<>();
@@ -103,6 +114,9 @@ final class Rider implements QueryPort.Subscriber {
                             : Math.max(progress.getPong(), progress.getLocalPong()));
             BitSet behind = BitSet.valueOf(progress.getBehind().toByteArray());
             centres.forEach((number, seq) -> {
+                if (!marked.get(number) && !behind.get(number)) {
+                    onExact.accept(names.get(number), progress.getSnapshot());
+                }
                 if (!progress.getStale() && !marked.get(number) && !behind.get(number)) {
                     onFresh.accept(names.get(number), seq);
                 }

@@ -124,6 +124,14 @@ final class Escorts {
             cancelTrail();
         }
 
+        /** The centre is true again, but results from the time between may still be sent. */
+        private void endTrail() {
+            if (trail != null) {
+                trail.endAt(follows.published());
+                trail = null;
+            }
+        }
+
         private void cancelTrail() {
             if (trail != null) {
                 trail.cancel();
@@ -254,7 +262,7 @@ final class Escorts {
         if (stream.closed) {
             return false;
         } else if (next.equals(escort.centre)) {
-            escort.cancelTrail();
+            escort.endTrail();
             return true;
         }
         if (escort.centre == null) {
