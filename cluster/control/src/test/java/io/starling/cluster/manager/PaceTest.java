@@ -68,7 +68,7 @@ class PaceTest {
         var removal = Reconfiguration.newBuilder();
         zone.forEach(node -> removal.addRemoved(Configuration.name(node))
                 .getLossesBuilder()
-                .addLosses(Loss.newBuilder().setNode(node)));
+                .addLosses(Loss.newBuilder().setNode(node).setSnapshot(1)));
         configuration.apply(removal.build());
         assertThat(roundMillis()).isEqualTo(before);
     }
