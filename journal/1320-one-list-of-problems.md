@@ -4,7 +4,7 @@
 
 **Chosen.** The status's `problems` are the list.
 
-- The command's own lines moved to `GatewayProblems`, so the API and the map have them, and the command only prints.
+- The command's own lines moved to `GatewayProblems`, so the API and the map have them. The command calls that class too: when it only printed, an independent test, run by a model, saw it call a late cluster of 0.8.0 healthy.
 - The leader builds the status once a second, and for a fiftieth of the planner's time at most, unless that takes over 0.2 s. `ProblemWatch` counts the lines in the metric `problems`, and logs each that lasts 3 s, and its end. One alert covers all, so a new problem needs no new metric.
 - `/settledz` reads the same status, whose `stopObstacle` the command prints.
 

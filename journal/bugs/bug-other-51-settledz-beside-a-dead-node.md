@@ -6,7 +6,7 @@
 
 **Cause.** One answer served two questions. A readiness probe must not fail with a neighbour, so the first 200 was latched, and a rolling restart got the same latch. Apart from that, "settled" meant only that no repair was under way.
 
-**Fix.** `/settledz` asks the leader each time. `NextStop` objects to a node that is stopping, one that is too slow for its port, vote or copies (which an independent test of this fix, run by a model, found missing), a stalled disk, copies that share a zone or machine of three, a weak voter, a bare majority and a bad link. It never objects to a layout as such, or a cluster on two machines could not be rolled. `status` prints the same reason. The latch stays under `?once=true`.
+**Fix.** `/settledz` asks the leader each time. `NextStop` objects to a node that is stopping, one that is too slow for its port, vote or copies or that keeps falling silent (which an independent test of this fix, run by a model, found missing), a stalled disk, copies that share a zone or machine of three, a weak voter, a bare majority and a bad link. It never objects to a layout as such, or a cluster on two machines could not be rolled. `status` prints the same reason. The latch stays under `?once=true`.
 
 That is the default for the `User-Agent` of Kubernetes' probes. With a new path alone, whoever changed only the image would have had every pod turn unready when one died.
 

@@ -35,7 +35,7 @@ public final class StatusCommand implements Callable<Integer> {
             } else {
                 System.out.print(report.text());
             }
-            return cluster.getProblemsCount() == 0 ? 0 : TROUBLE;
+            return report.problems().isEmpty() ? 0 : TROUBLE;
         }
     }
 }

@@ -8,6 +8,7 @@ import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.manager.GatewayProblems;
 import io.starling.model.BadInput;
 import io.starling.model.Printable;
 import java.time.Instant;
@@ -41,7 +42,7 @@ final class StatusReport {
 
     String text() {
         if (cluster.getOneSpace()) {
-            findings("Space:       ", cluster.getProblemsList(), "nothing is late");
+            findings("Space:       ", problems(), "nothing is late");
             spaces();
             forwarders();
             return text.toString();
@@ -130,6 +131,11 @@ final class StatusReport {
                 + node.getGateway().getStreams() + " streams" + (node.getVoter() ? " and a vote" : " and no vote");
     }
 
+    /** A node of 0.8.0, as during an upgrade, gives the gateways' figures without their words. */
+    List<String> problems() {
+        return GatewayProblems.withOthers(cluster);
+    }
+
     private void verdict() {
         List<String> theirs = new ArrayList<>();
         for (NodeStatus node : cluster.getNodesList()) {
@@ -140,7 +146,7 @@ final class StatusReport {
                                 + " subscribers read too slowly. They get merged changes, and delay nobody else.");
             }
         }
-        findings("Cluster:     ", cluster.getProblemsList(), "healthy, and nothing is late");
+        findings("Cluster:     ", problems(), "healthy, and nothing is late");
         if (!cluster.getStopObstacle().isEmpty()) {
             text.append("Restarts:    stop no node now: " + cluster.getStopObstacle() + "\n");
         }

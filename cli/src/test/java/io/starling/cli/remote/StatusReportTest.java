@@ -44,6 +44,16 @@ class StatusReportTest {
     }
 
     @Test
+    void namesAHostOutOfReachOnceWhetherOrNotTheNodeHas() {
+        String line = "Gateway one:7000 cannot reach region host 0 of two.";
+        cluster.getNodesBuilder(0).getGatewayBuilder().addUnreachableHosts("host 0 of two");
+        assertThat(report(20)).startsWith("Cluster:     TROUBLE").containsOnlyOnce(line);
+
+        cluster.addProblems(line);
+        assertThat(report(20)).containsOnlyOnce(line);
+    }
+
+    @Test
     void saysWhyNoNodeShouldStop() {
         cluster.setStopObstacle("two is stopping");
 

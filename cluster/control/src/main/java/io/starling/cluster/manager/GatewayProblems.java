@@ -3,8 +3,9 @@ package io.starling.cluster.manager;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.NodeStatus;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Puts the gateways' figures into words. They add up all spaces, so these lines are only for those who may see the whole
@@ -16,14 +17,14 @@ public final class GatewayProblems {
 
     private GatewayProblems() {}
 
-    /** All that an operator is told: the status's own problems, and then these. */
+    /** All that an operator is told: the status's own problems, and then these, unless it has them already. */
     public static List<String> withOthers(ClusterStatus status) {
-        List<String> found = new ArrayList<>(status.getProblemsList());
+        Set<String> found = new LinkedHashSet<>(status.getProblemsList());
         status.getNodesList().forEach(node -> add(node, found));
-        return found;
+        return List.copyOf(found);
     }
 
-    private static void add(NodeStatus node, List<String> found) {
+    private static void add(NodeStatus node, Set<String> found) {
         GatewayStatus gateway = node.getGateway();
         if (gateway.getLateQueries() > 0) {
             found.add("At gateway " + node.getApi() + ", " + gateway.getLateQueries() + " of " + gateway.getQueries()

@@ -34,6 +34,7 @@ final class NextStop {
     Optional<String> obstacle() {
         return stopping()
                 .or(this::unfitNode)
+                .or(this::flappingNode)
                 .or(this::stalledDisk)
                 .or(this::crowdedCopies)
                 .or(this::weakVoter)
@@ -53,6 +54,14 @@ final class NextStop {
         return configuration.members().stream()
                 .filter(node -> node.getWithdrawn() || (isSlow(node) && isNeeded(node)))
                 .map(node -> Configuration.name(node) + " is too slow to stand in for another node")
+                .findFirst();
+    }
+
+    /** It has no duties, but a majority may count on it. */
+    private Optional<String> flappingNode() {
+        return configuration.members().stream()
+                .filter(node -> planner.membership.flaps().includes(node))
+                .map(node -> Configuration.name(node) + " keeps falling silent or restarting")
                 .findFirst();
     }
 

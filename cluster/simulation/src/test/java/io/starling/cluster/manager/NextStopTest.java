@@ -56,6 +56,22 @@ class NextStopTest {
                 .contains("no majority");
     }
 
+    @Test
+    void notBetweenTheSilencesOfANodeThatKeepsFallingSilent() {
+        TestCluster cluster = start("abcdef", false);
+
+        for (int silence = 0; silence < 6; silence++) {
+            cluster.world.node(name(5)).pause();
+            cluster.world.runFor(millis(1_500));
+            cluster.world.node(name(5)).resume();
+            cluster.world.runFor(millis(2_400));
+        }
+
+        assertThat(cluster.await(s -> s.getUnsettled().isEmpty()).getStopObstacle())
+                .contains("keeps falling silent");
+        cluster.await(s -> s.getStopObstacle().isEmpty());
+    }
+
     private static TestCluster start(String layout, boolean zones) {
         var cluster = new TestCluster(
                 1,
