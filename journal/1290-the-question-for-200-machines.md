@@ -48,4 +48,4 @@ The worst seconds of the first run were those in which the bench itself was late
 
 ## A further question
 
-Does the heap level off in an hour at the full load (K136)? That takes a whole machine of 32 cores for the hour, and no more.
+Does the heap level off in an hour at the full load (K136)? That takes a whole machine of 32 cores for the hour, and no more. [It does](bugs/bug-k136-the-heap-seemed-to-grow.md).

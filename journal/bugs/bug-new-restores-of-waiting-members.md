@@ -20,4 +20,6 @@ A second independent test broke the first fix of the queue. That had guessed aft
 
 **What is left (K173).** A visit from after the shared backup is taken if the fence has a new version, since that may be its cause. If the table has judged the same report itself, and the wait has run out, that visit is repeated. The backup does not say which version began it.
 
+**Cost.** An edition stores one more number. The speed of a restore was not timed.
+
 **Tests.** In `RestoredBackupsTest`: `andNotIfThatWaitHasRunOutHereAfterTheSameReport`, `norIfOnlyTheFencesShapeHasChanged`, `butAgainIfTheBackupsFenceWaitsLonger` and `aCarThatIsClaimedAndReleasedMeanwhileGoesToTheEndOfItsQueue`. Also `butItBeginsIfThatReportCameHereAfterItsExpiry`, `aVisitThatAMovedFenceHasKeptKeepsItsPlace` and `soDoesOneThatHasJoinedItInBothClusters`. All but `norIfOnly…` were seen to fail before. Both testers' six scripts pass.

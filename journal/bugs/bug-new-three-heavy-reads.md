@@ -20,3 +20,5 @@ Now a read that has missed twice names the next *meeting*, a multiple of 320 ms,
 
 On three cores, 3 reads still failed so. Those cores answer about 4.5 reads a second, so a fair turn takes 27 s. Before and after, over a hundred more were refused after 3 s without an answer from the ledger. That is an overload, and stays.
 **Test.** `ManyReadersTest.aReadThatKeepsFindingNoRoomGoesToAMeeting` covers the gateway's half. Only the run on real processes covers the kept image, since a simulation of the crowd took 98 s.
+
+**Cost.** A large ranked answer takes several messages, and a read of members that has missed twice waits up to 320 ms for its meeting. None of the three was timed.
