@@ -11,4 +11,4 @@ Where no library loads, as on another system, a link asks for a receipt after wh
 
 **Cost.** The package grows by 8 MB unpacked. Without the library, a link in use carries four more receipts a second, and also breaks when its peer pauses for 1.5 s, which the kernel's limit bears until the socket is full.
 
-**Tests.** `HostIT`, and `DialerTest.aLinkTimesOutThoughNoLibraryCanBeUnpacked`. That was expected to fail, and asked for the socket's option, which no program can set without the library. It now asks that the link ends, and another case asks for the option.
+**Tests.** `HostIT`, and `DialerTest.aLinkTimesOutThoughNoLibraryCanBeUnpacked`. That was expected to fail, and asked for the socket's option, which no program can set without the library. It now asks that the link ends after 1.5 s of probes, which it counts, and another case asks for the option.

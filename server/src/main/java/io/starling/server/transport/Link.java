@@ -30,7 +30,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     private static final long REDIAL_AFTER_REFUSAL_MS = 1000;
 
     /** The kernel notices that a peer has vanished only while it has something to deliver. */
-    private static final long PROBE_MS = 250;
+    static final long PROBE_MS = 250;
 
     /** Only a flood of urgent messages can leave this much that the socket has not taken. It ends the connection. */
     private static final int MOST_UNTAKEN_BYTES = 2 * Frames.MAX_MESSAGE_BYTES;

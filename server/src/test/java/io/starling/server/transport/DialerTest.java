@@ -18,6 +18,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -40,7 +41,7 @@ class DialerTest {
     @Test
     void aLinkTimesOutThoughNoLibraryCanBeUnpacked() throws Exception {
         assertThat(runWithLibrariesIn(Files.createFile(folder.resolve("file")), SilentPeer.class))
-                .isEqualTo("lost");
+                .isEqualTo("1500");
     }
 
     private static String runWithLibrariesIn(Path place, Class<?> program) throws Exception {
@@ -57,7 +58,10 @@ class DialerTest {
         return printed.strip();
     }
 
-    /** Sends one message to a peer that welcomes the link and then says nothing, and prints whether the sender hears of a loss. */
+    /**
+     * Sends one message to a peer that welcomes the link and then says nothing. Once the sender has heard of a loss, it prints for how
+     * many milliseconds the link asked for receipts, by their number.
+     */
     static final class SilentPeer {
         private SilentPeer() {}
 
@@ -70,10 +74,18 @@ class DialerTest {
                 try (Socket socket = peer.accept()) {
                     socket.getOutputStream().write(ByteBufUtil.getBytes(Frames.welcome(true)));
                     Address lost = sender.losses.poll(TestNode.PATIENCE_SECONDS / 2, TimeUnit.SECONDS);
-                    System.out.println(lost == null ? "kept" : "lost");
+                    System.out.println(lost == null ? "kept" : Link.PROBE_MS * asksIn(socket));
                 }
             }
             System.exit(0);
+        }
+
+        private static long asksIn(Socket socket) throws IOException {
+            String sent = ByteBufUtil.hexDump(socket.getInputStream().readAllBytes());
+            return Pattern.compile(ByteBufUtil.hexDump(Frames.ask(false)))
+                    .matcher(sent)
+                    .results()
+                    .count();
         }
     }
 
