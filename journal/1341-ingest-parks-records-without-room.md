@@ -4,8 +4,9 @@ One record with a new id stopped a whole topic while memory or `maxIds` was full
 
 ## The design
 
-- Such a record, and its object's later ones, wait in memory (`Parked`). Each second the first records of up to 4,000 objects are tried, and without a pause while some find room.
-- Commits and bookmarks stop at a partition's first parked record. The source's lag goes by what was read, since writes without room make nothing stale. It goes by the parked offset while a record might apply: behind the refused tags of a present object, or once its object has found room.
+- Such a record, and its object's later ones, wait in memory (`Parked`). Ten times a second the first records of up to 100 objects are tried, and all without a pause once one finds room.
+- Commits and bookmarks stop at a partition's first parked record. The source's lag goes by what had been read before the last try, since writes without room make nothing stale. It goes by the parked offset while a record might apply: behind the refused tags of a present object, or once its object has found room.
+- A commit also says how far the reader had gone on, and where each parked object's records begin (`ReadAhead`). The next reader skips all others. The first version replayed them, and [lost data](bugs/bug-K199-parking-replays-old-removals.md).
 - The client has to keep the order of the records that are already on their way. A `WriteSeries` ends a write without room at once, and refuses its object's later ones until `writeAgain`.
 
 ## Options that lost
@@ -25,7 +26,8 @@ A space was full with 2,000 cars, and 300 more ids reported, on four partitions.
 
 ## What it costs, and what is left
 
-- A restart or a rebalance reads again from the first parked record, and results are stale until it has caught up. If retention has passed that record by then, it stops at the gap.
-- Parked records may take a quarter of the heap, which is about 400,000 usual ones. Then it stops reading, as it did before at 50,000.
-- Without `--until-caught-up` it no longer exits after four minutes without room. It warns every ten seconds.
+- A restart or a rebalance fetches again from the first parked record, and results are stale until it has caught up. If retention has passed that record by then, it stops at the gap.
+- It stops reading at 600 parked objects in one partition, since a commit can name no more. So it does when parked records take a quarter of the heap, which is about 400,000 usual ones.
+- With `writesPerSecond` too, a burst of new ids beyond the rate still stops it, and it exits after four minutes. Writes without room use up the rate, and a reply with both kinds of refusal does not say which write has which.
+- Otherwise, without `--until-caught-up`, it no longer exits after four minutes without room. It warns every ten seconds.
 - A sorted backlog, after a topic has grown, still waits at its first refusal.

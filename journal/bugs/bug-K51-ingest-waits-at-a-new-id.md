@@ -8,9 +8,9 @@
 
 **Fix.** Such records are parked, and the others go on. [1341](../1341-ingest-parks-records-without-room.md) has the design.
 
-**Cost.** The offsets stay behind, so a restart repeats everything since the first parked record. Parked records take up to a quarter of the heap.
+**Cost.** The offsets stay behind, so a restart fetches everything again since the first parked record. Parked records take up to a quarter of the heap.
 
-**What is left.** Beyond that quarter it stops reading, since each record must be kept for its fence events. And results are stale while reports wait behind a present object's refused tags, which happens past 140% of the memory. To let them pass would make those tags too late.
-Both need a heap or a cluster that is full, so no quick test shows the first. `ParkedTest.resultsMissWhatWaitsBehindTheTagsOfAPresentObject` shows that the second is marked.
+**What is left.** It stops reading at the limits that 1341 lists. And results are stale while reports wait behind a present object's refused tags, which happens past 140% of the memory. To let them pass would make those tags too late.
+`ParkedTest.readingGoesOnPastAnyNumberOfObjects` is expected to fail.
 
 **Tests.** `IngestRefusalsIT.otherObjectsReportsGoOnWhileOneIsRefusedForMemory`, which was expected to fail, `IngestLimitsIT.anIdWithoutRoomHoldsUpNoOtherAndLosesNothingThroughARestart`, and `ParkedTest`.

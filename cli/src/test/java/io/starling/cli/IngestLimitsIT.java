@@ -63,6 +63,7 @@ class IngestLimitsIT extends WithKafka {
 
             assertThat(second.waitFor()).isZero();
             assertThat(committed()).isEqualTo(201);
+            assertThat(starling.output()).contains("100 applied, 0 duplicate, 0 superseded");
             assertThat(rides.get("new").join().getObject().getTagsList()).containsExactly("van");
         }
     }

@@ -13,11 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a bounded number of records on their way to the cluster, and calls a batch done only once it and all before it
@@ -32,8 +34,13 @@ final class Ingest {
     /** Beyond this it reads no further until the cluster has room. */
     private static final long MOST_PARKED_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-    private static final int MOST_IN_A_RETRY = 4000;
-    private static final Duration RETRY_EVERY = Duration.ofSeconds(1);
+    /** Results are fresh only up to the last try that has found no room. */
+    private static final Duration RETRY_EVERY = Duration.ofMillis(100);
+
+    private static final int MOST_WHILE_FULL = 100;
+
+    /** Writes without room use up their space's rate too, so such a try has only this part of what may be under way. */
+    private static final int PART_WHILE_FULL = 200;
 
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -48,14 +55,16 @@ final class Ingest {
     private final Queue<PolledBatch> unsettled = new ArrayDeque<>();
     private final Tally tally;
     private final Allowance allowance;
-    private final Parked parked = new Parked();
+    private final Parked parked;
     private WriteSeries series;
     private long retryDueNanos = System.nanoTime();
 
     /** When a parked record last found room, or none was parked. */
     private long roomNanos = System.nanoTime();
 
-    private boolean isRetrying;
+    /** The offsets that were done when the retry left that is under way, or null without one. */
+    private @Nullable Map<TopicPartition, OffsetAndMetadata> doneAtRetry;
+
     private long unsettledBytes;
     private long unsettledRecords;
     private long reportedNanos = System.nanoTime();
@@ -64,6 +73,7 @@ final class Ingest {
         this.allowance = allowance;
         this.tally = tally;
         this.reader = reader;
+        parked = reader.partitions.parked;
         this.badRecords = badRecords;
         this.client = client;
         series = client.newSeries();
@@ -97,28 +107,31 @@ final class Ingest {
     }
 
     private void turn() {
-        Polled records = reader.poll(unsettled.isEmpty() ? POLL : SHORT_POLL);
+        Polled records = reader.poll(unsettled.isEmpty() && parked.isEmpty() ? POLL : SHORT_POLL);
         if (!records.records().isEmpty() || !records.nextOffsets().isEmpty()) {
             send(records, false);
         }
         finishWhile(() -> true, Duration.ZERO);
-        if (!parked.isEmpty() && !isRetrying) {
+        if (!parked.isEmpty() && doneAtRetry == null) {
             retry(System.nanoTime());
         }
     }
 
     private void retry(long now) {
         boolean isDue = now - retryDueNanos >= 0;
-        var some = parked.toTry(isDue, Math.min(MOST_IN_A_RETRY, allowance.records()), MOST_UNSETTLED_BYTES / 4);
+        long most = parked.mayHaveRoom()
+                ? 1 + allowance.records() / 4
+                : Math.min(MOST_WHILE_FULL, 1 + allowance.records() / PART_WHILE_FULL);
+        var some = parked.toTry(isDue || parked.mayFindRoom(), most, MOST_UNSETTLED_BYTES / 4);
         retryDueNanos = isDue ? now + RETRY_EVERY.toNanos() : retryDueNanos;
         if (!some.isEmpty()) {
-            isRetrying = true;
+            doneAtRetry = reader.partitions.done();
             send(new Polled(some, new HashMap<>()), true);
         }
     }
 
     private void send(Polled records, boolean isRetry) {
-        var batch = new PolledBatch(records, isRetry, parked, series);
+        var batch = new PolledBatch(records, isRetry, reader.partitions, series);
         unsettled.add(batch);
         unsettledBytes += batch.bytes();
         unsettledRecords += batch.records;
@@ -133,7 +146,7 @@ final class Ingest {
 
             @Override
             public boolean makeRoomWithin(Duration patience) {
-                if (parked.bytes() > MOST_PARKED_BYTES) {
+                if (hasParkedEnough()) {
                     Uninterruptibles.sleepUninterruptibly(SHORT_POLL);
                     return false;
                 }
@@ -150,15 +163,11 @@ final class Ingest {
             @Override
             public void disown(Collection<TopicPartition> partitions) {
                 unsettled.forEach(batch -> batch.nextOffsets.keySet().removeAll(partitions));
-                parked.disown(partitions);
-                reader.onParked(parked);
             }
 
             @Override
-            public void onPlaced(Map<TopicPartition, OffsetAndMetadata> next) {
+            public void onPlaced() {
                 series = client.newSeries(); // The last may still bar objects that were disowned.
-                parked.onPlaced(next);
-                reader.onParked(parked);
             }
         };
     }
@@ -190,9 +199,13 @@ final class Ingest {
         }
     }
 
+    private boolean hasParkedEnough() {
+        return parked.bytes() > MOST_PARKED_BYTES || parked.hasTooManyObjects();
+    }
+
     private String parkedInWords() {
         return parked.count() + " records wait for room in the cluster, so their offsets stay uncommitted"
-                + (parked.bytes() > MOST_PARKED_BYTES ? " and no more are read" : "")
+                + (hasParkedEnough() ? " and no more are read" : "")
                 + ". `starling status` says what is full.";
     }
 
@@ -206,11 +219,12 @@ final class Ingest {
             Rejected newest = rejected.get(rejected.size() - 1);
             tally.newestRejection = ", such as " + newest.origin() + ": " + newest.cause();
         }
-        isRetrying &= !batch.isRetry;
+        if (batch.isRetry) {
+            reader.partitions.onTried(Objects.requireNonNull(doneAtRetry));
+            doneAtRetry = null;
+        }
         boolean foundRoom = parked.objectsWithoutRoom() < withoutRoom;
         roomNanos = foundRoom || withoutRoom == 0 ? System.nanoTime() : roomNanos;
-        retryDueNanos = foundRoom ? roomNanos : retryDueNanos;
-        reader.onParked(parked);
         reader.onDone(batch.nextOffsets);
         unsettledRecords -= batch.records;
         unsettledBytes -= unsettled.remove().bytes();

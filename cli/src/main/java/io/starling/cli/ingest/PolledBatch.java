@@ -42,9 +42,9 @@ final class PolledBatch {
     private long bytes;
 
     /** @param isRetry whether the records are parked */
-    PolledBatch(Polled polled, boolean isRetry, Parked parked, WriteSeries series) {
+    PolledBatch(Polled polled, boolean isRetry, Partitions partitions, WriteSeries series) {
         this.isRetry = isRetry;
-        this.parked = parked;
+        parked = partitions.parked;
         nextOffsets = polled.nextOffsets();
         records = polled.records().size();
         valid = new ArrayList<>(records);
@@ -53,13 +53,18 @@ final class PolledBatch {
             bytes += Polled.bytesOf(record);
             try {
                 Write write = toWrite(record);
+                if (!isRetry && partitions.wasDone(record, write.getId())) {
+                    continue;
+                }
                 boolean isHeld = !isRetry && parked.holds(write.getId());
                 valid.add(new Valid(record, write.getId(), isHeld ? HELD : writes.size()));
                 if (!isHeld) {
                     writes.add(write);
                 }
             } catch (BadInput bad) {
-                rejected.add(new Rejected(record, String.valueOf(bad.getMessage())));
+                if (!partitions.wasDone(record, "")) {
+                    rejected.add(new Rejected(record, String.valueOf(bad.getMessage())));
+                }
             }
         }
         Consumer<WriteResults> onSettled = outcomes -> {

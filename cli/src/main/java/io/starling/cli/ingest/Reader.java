@@ -56,14 +56,14 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         /** These partitions' records will be read again, so they must never be called done. */
         default void disown(Collection<TopicPartition> partitions) {}
 
-        /** None is under way, and reading goes on from these offsets. */
-        default void onPlaced(Map<TopicPartition, OffsetAndMetadata> next) {}
+        /** None is under way, and reading begins anew. */
+        default void onPlaced() {}
     }
 
     private final Consumer<byte[], byte[]> consumer;
     private final List<PollBudget> budgets;
     private final Survey survey;
-    private final Partitions partitions;
+    final Partitions partitions;
     private final Holes holes;
     private final Bookmarks bookmarks;
     private final Widths widths;
@@ -159,10 +159,6 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
         partitions.onDone(nextOffsets);
-    }
-
-    void onParked(Parked parked) {
-        partitions.onParked(parked);
     }
 
     boolean isAtEnd() {
@@ -295,7 +291,8 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
             partitions.onOutOfRange(outOfRange);
         }
-        underWay.onPlaced(partitions.done());
+        partitions.parked.onPlaced(partitions.done());
+        underWay.onPlaced();
         partitions.done().forEach(consumer::seek);
         given.clear();
         partitions.done().forEach((partition, next) -> given.put(partition, next.offset()));

@@ -8,6 +8,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ParkedTest {
     private static final TopicPartition FIXES = new TopicPartition("fixes", 0);
@@ -56,6 +57,28 @@ class ParkedTest {
         refuse("car", 6, true);
 
         assertThat(parked.areMissed()).isTrue();
+    }
+
+    @Test
+    void andOnceOneHasFoundRoomAllUntilTheyAreRefusedAgain() {
+        var first = refuse("car", 5, false);
+        refuse("van", 6, false);
+
+        parked.onDone("car", first);
+        assertThat(parked.areMissed()).isTrue();
+
+        parked.onRefusedAgain("van", false);
+        assertThat(parked.areMissed()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K51: a commit can name only so many parked objects", withExceptions = AssertionError.class)
+    void readingGoesOnPastAnyNumberOfObjects() {
+        for (int car = 0; car < 5000; car++) {
+            refuse("car-" + car, car, false);
+        }
+
+        assertThat(parked.hasTooManyObjects()).isFalse();
     }
 
     @Test
