@@ -15,6 +15,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.NodeSettings.Role;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,10 +35,12 @@ class CutOffGatewayTest {
         cluster.world.runFor(millis(5000));
         ClusterStatus status = cluster.await(s -> s.getProblemsCount() == 0);
         String gateway = name(status.getLeader().equals(name(1)) ? 2 : 1);
+        Set<String> cut = new HashSet<>();
         List<String> others = IntStream.range(0, size)
                 .mapToObj(TestCluster::name)
                 .filter(node -> !node.equals(gateway) && !node.equals(status.getLeader()))
                 .filter(node -> !ledgerNodes(status).contains(node))
+                .filter(node -> !serves || leavesEachBoxAHost(status, cut, node))
                 .limit(lost)
                 .toList();
         assertThat(others).hasSize(lost).allSatisfy(node -> {
@@ -48,13 +51,31 @@ class CutOffGatewayTest {
         cluster.world.runFor(millis(1000));
 
         for (int ms = 0; ms < 2000; ms += 20) {
-            assertThat(cluster.refusal(gateway).isEmpty()).isEqualTo(serves);
+            assertThat(cluster.refusal(gateway).isEmpty())
+                    .as("%s", cluster.refusal(gateway))
+                    .isEqualTo(serves);
             assertThat(cluster.refusal(name(0))).isEmpty();
             cluster.world.runFor(millis(20));
         }
         cluster.world.network().heal();
         cluster.world.runFor(millis(500));
         assertThat(cluster.place(gateway, 1, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    /** If so, adds the node to those that are cut. A gateway without any host of some box is unready for that reason. */
+    private static boolean leavesEachBoxAHost(ClusterStatus status, Set<String> cut, String node) {
+        return hostsOfBoxes(status).stream()
+                        .allMatch(hosts -> hosts.stream().anyMatch(host -> !host.equals(node) && !cut.contains(host)))
+                && cut.add(node);
+    }
+
+    private static Collection<List<String>> hostsOfBoxes(ClusterStatus status) {
+        return status.getRegionsList().stream()
+                .collect(groupingBy(
+                        region -> List.of(region.getWest(), region.getSouth()),
+                        LinkedHashMap::new,
+                        mapping(RegionStatus::getOwner, toList())))
+                .values();
     }
 
     @Test
@@ -153,13 +174,7 @@ class CutOffGatewayTest {
             return message;
         });
         cluster.world.runFor(millis(500));
-        List<String> hosts = status.getRegionsList().stream()
-                .collect(groupingBy(
-                        region -> List.of(region.getWest(), region.getSouth()),
-                        LinkedHashMap::new,
-                        mapping(RegionStatus::getOwner, toList())))
-                .values()
-                .stream()
+        List<String> hosts = hostsOfBoxes(status).stream()
                 .filter(owners -> Collections.disjoint(owners, pinged) && !owners.contains(status.getLeader()))
                 .findFirst()
                 .orElseThrow();

@@ -59,6 +59,18 @@ class WithdrawalTest {
         }
     }
 
+    @ParameterizedTest(name = "{0} ms each way")
+    @ValueSource(ints = {450, 1500})
+    void oneThatAnswersTooLateToCountIsNotAwaitedForEver(int eachWayMs) {
+        start(5);
+        delay(victim, eachWayMs);
+
+        write(30_000);
+
+        assertThat(nodes.status(leader).orElseThrow().getShardsList()).allMatch(shard -> shard.getCopies() >= 3);
+        assertThat(write(5_000)).containsOnly(false);
+    }
+
     @Test
     void soDoesOneThatStandsBy() {
         start(12);

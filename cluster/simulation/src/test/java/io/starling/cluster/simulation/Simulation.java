@@ -550,8 +550,9 @@ final class Simulation {
         awaitUntil(
                 endNanos,
                 this::mendAndAsk,
-                cluster::isWhole,
-                () -> "the cluster is not whole: " + cluster.status().getProblemsList() + ", with "
+                () -> cluster.isWhole() && cluster.gateways().stream().allMatch(Gateway::listens),
+                () -> "a port is closed, or the cluster is not whole: "
+                        + cluster.status().getProblemsList() + ", with "
                         + cluster.status().getNodesCount() + " nodes and copies "
                         + cluster.status().getShardsList().stream()
                                 .map(shard -> shard.getCopies())
@@ -588,6 +589,7 @@ final class Simulation {
                         .anyMatch(gateway -> gateway.ports.queries().unready().isEmpty())) {
             await(() -> {}, libraryRider::isFresh, libraryRider::toString);
         }
+        await(() -> {}, () -> cluster.gateways().stream().allMatch(Gateway::listens), () -> "a port stays closed");
         for (Gateway gateway : cluster.servingGateways()) {
             awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
             awaitRead(onAnswers -> readers.queryAll(gateway, List.of(Inputs.everything(), inputs.query()), onAnswers));

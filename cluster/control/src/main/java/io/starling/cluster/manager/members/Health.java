@@ -46,6 +46,9 @@ final class Health {
     /** When most gateways last avoided a host of each node. */
     private final Map<String, Long> shunnedNanos = new HashMap<>();
 
+    /** Since when each member has been too late with its answers, without a break. */
+    private final Map<Peer, Long> overdueNanos = new HashMap<>();
+
     private final Rests rests = new Rests();
 
     private long allowanceNanos;
@@ -97,6 +100,7 @@ final class Health {
         noteShunned(answering, nowNanos);
         links.survey(answering, PATIENCE_NANOS, nowNanos);
         onsets.keySet().removeIf(peer -> !configuration.isMember(peer));
+        overdueNanos.keySet().removeIf(peer -> !configuration.isMember(peer));
         rests.forgetOld(nowNanos);
         laggards.survey(news, nowNanos);
         flaps.survey(nowNanos);
@@ -144,14 +148,27 @@ final class Health {
                 ? !answering
                 : isOverdue(peer.getNode(), nowNanos) && !lateTogether.contains(peer.getNode())) {
             onsets.remove(peer);
+            if (keepsAnsweringLate(member, nowNanos)) {
+                return NodeRecord.Health.SLOW;
+            }
             flaps.onSilent(member, nowNanos);
             return NodeRecord.Health.SILENT;
         }
+        overdueNanos.remove(peer);
         if (isLate(member, nowNanos) || links.isCutOff(peer.getNode()) || links.isBad(peer.getNode(), relay)) {
             rests.impose(peer, nowNanos);
         }
         boolean staysSlow = member.getHealth() == NodeRecord.Health.SLOW && hasLateTimers(member, SUSPECT_LATE_NANOS);
         return staysSlow || rests.holds(peer, nowNanos) ? NodeRecord.Health.SLOW : ofNew(member);
+    }
+
+    /** A silent node's work waits for its return or its removal, and one that always answers late has neither. */
+    private boolean keepsAnsweringLate(NodeRecord member, long nowNanos) {
+        long sinceNanos = overdueNanos.computeIfAbsent(member.getPeer(), peer -> nowNanos);
+        return nowNanos - sinceNanos > LOST_NANOS + allowanceNanos
+                && roll.of(member)
+                        .filter(contact -> nowNanos - contact.heardNanos() < SILENT_NANOS)
+                        .isPresent();
     }
 
     /** Of a process that has just answered, and of which nothing else is known. */
