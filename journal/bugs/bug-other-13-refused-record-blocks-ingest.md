@@ -1,6 +1,6 @@
 # other-13, `ingest`: a record that is refused for memory holds up the topic
 
-**Found by** reading the journal of the Kafka command. **It was fixed later, as [K51](bug-K51-ingest-waits-at-a-new-id.md).**
+**Found by** reading the journal of the Kafka command. **It is still open.**
 
 **How it shows.** While the cluster has no memory for a new id or set of tags, one such record stops `ingest` 16 MiB later. It
 exits after four minutes, and every later run stops at the same record, although plain reports would apply.

@@ -2,11 +2,6 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.api.v1.Answer;
-import io.starling.client.ClientOptions;
-import io.starling.client.Queries;
-import io.starling.client.StarlingClient;
-import java.time.Duration;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -30,49 +25,6 @@ class IngestLimitsIT extends WithKafka {
 
         starling.run("spaces put rides --server 127.0.0.1:" + starling.port);
         until(full, () -> committed() == 10);
-    }
-
-    @Test
-    void anIdWithoutRoomHoldsUpNoOtherAndLosesNothingThroughARestart() throws Exception {
-        String server = "127.0.0.1:" + starling.port;
-        upWithTopic(1);
-        starling.run("spaces put rides --max-ids 1 --server " + server);
-        try (var rides = StarlingClient.connect(
-                        ClientOptions.servers(server).space("rides").timeout(Duration.ofMinutes(1)));
-                var producer = producer()) {
-            Process first = starling.start(ingest + " --space rides");
-            producer.send(new ProducerRecord<>("fixes", "old", update("old", 1, "")))
-                    .get();
-            until(first, () -> committed() == 1);
-            for (int seq = 1; seq <= 100; seq++) {
-                // The first would be invalid if the others overtook it, since they are so far apart.
-                String tags = seq == 1 ? ",\"tags\":[\"van\"]" : "";
-                var unused = producer.send(new ProducerRecord<>("fixes", "new", update("new", 1000 * seq * seq, tags)));
-                unused = producer.send(new ProducerRecord<>("fixes", "old", update("old", 1 + seq, "")));
-            }
-            producer.flush();
-
-            until(first, () -> isFreshWith(rides, 1, 101));
-            first.destroy();
-            first.waitFor();
-            assertThat(committed()).isOne();
-
-            Process second = starling.start(ingest + " --space rides --until-caught-up");
-            until(second, () -> starling.output().contains("100 records wait for room"));
-            starling.run("spaces put rides --server " + server);
-
-            assertThat(second.waitFor()).isZero();
-            assertThat(committed()).isEqualTo(201);
-            assertThat(starling.output()).contains("100 applied, 0 duplicate, 0 superseded");
-            assertThat(rides.get("new").join().getObject().getTagsList()).containsExactly("van");
-        }
-    }
-
-    private static boolean isFreshWith(StarlingClient space, int members, long seq) {
-        Answer answer = space.query(Queries.circle(10, 50, 10).build()).join();
-        return !answer.getStale()
-                && answer.getMembersCount() == members
-                && answer.getMembers(0).getSeq() == seq;
     }
 
     @Test

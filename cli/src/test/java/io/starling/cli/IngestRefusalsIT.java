@@ -6,6 +6,7 @@ import com.google.common.base.Preconditions;
 import java.nio.file.Files;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest} while the cluster does not take its records. */
 class IngestRefusalsIT extends WithKafka {
@@ -30,6 +31,9 @@ class IngestRefusalsIT extends WithKafka {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "K51: a record that is refused for memory holds up all those 16 MiB behind it",
+            withExceptions = AssertionError.class)
     void otherObjectsReportsGoOnWhileOneIsRefusedForMemory() throws Exception {
         createTopic(1);
         sendCars(0, 100_000);

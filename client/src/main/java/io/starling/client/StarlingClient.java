@@ -122,10 +122,6 @@ public final class StarlingClient implements AutoCloseable {
         writer.submit(writes.submit(whenSettled, writer.now()));
     }
 
-    public WriteSeries newSeries() {
-        return new WriteSeries(writer);
-    }
-
     /** Answers a query once, from a snapshot with every write that was acknowledged before this call. An answer that took over 500 ms to come is stale. */
     public CompletableFuture<Answer> query(Query query) {
         String fault = Inputs.faultOf(query);

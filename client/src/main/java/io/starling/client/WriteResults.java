@@ -19,8 +19,5 @@ public abstract class WriteResults {
     /** The cluster's words if it refused an attempt for lack of memory or for {@code maxIds}, which makes nothing stale. Else empty. */
     public abstract String lackOfRoom(int index);
 
-    /** With {@link #lackOfRoom}: whether its object may be present, so that a plain report of it would apply. */
-    public abstract boolean laterMayFit(int index);
-
     public abstract WriteResult get(int index);
 }

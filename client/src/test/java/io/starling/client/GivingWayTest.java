@@ -88,27 +88,6 @@ class GivingWayTest extends TwoGateways {
         assertThat(applied).containsExactly(TAGGED, PLAIN);
     }
 
-    @Test
-    void inASeriesItEndsAtOnceWithItsObjectsLaterWritesUntilItIsWrittenAgain() {
-        Write van = Writes.update("van", 1, 13.4, 52.5).build();
-        refusalsLeft = 1;
-        WriteSeries series =
-                connect(options(first).pinned(true).stopAtFailure(true)).newSeries();
-        List<WriteResults> results = new ArrayList<>();
-
-        series.write(List.of(TAGGED), results::add);
-        time.advance(100);
-        series.write(List.of(PLAIN, van), results::add);
-        series.writeAgain(List.of(TAGGED, PLAIN), results::add);
-        time.advance(100);
-
-        assertThat(applied).containsExactly(van, TAGGED, PLAIN);
-        assertThat(results.subList(0, 2))
-                .allMatch(each -> each.outcome(0) == Outcome.REFUSED
-                        && each.lackOfRoom(0).equals("scripted")
-                        && each.laterMayFit(0));
-    }
-
     private CompletableFuture<WriteResults> write(ClientOptions options, Write... writes) {
         var settled = new CompletableFuture<WriteResults>();
         connect(options.pinned(true)).write(List.of(writes), settled::complete);

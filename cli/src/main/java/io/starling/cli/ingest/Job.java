@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -80,13 +81,16 @@ public final class Job {
         Map<String, String> passing = Maps.toMap(topics, found::passingSourceOf);
         Map<String, String> sources = untilCaughtUp ? passing : lasting;
         try (var vouching = new Vouching(sources, untilCaughtUp ? lasting : passing, lag, client, calls, sayBehind)) {
-            readUntil(vouching, untilCaughtUp);
+            readUntil(
+                    vouching,
+                    reader ->
+                            stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()));
             bookmarks.awaitSaved();
             return tally.inWords();
         }
     }
 
-    private void readUntil(Vouching vouching, boolean untilCaughtUp) throws IOException {
+    private void readUntil(Vouching vouching, Predicate<Reader> enough) throws IOException {
         try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders, lag);
                 BrokerLinks links = kafka.links()) {
             canvass.start();
@@ -95,7 +99,7 @@ public final class Job {
                 KafkaOptions route = detour == null ? kafka : kafka.through(detour.brokers());
                 try (Topics topics = route.topics()) {
                     Widths widths = settle(route, topics, links);
-                    done = widths != null && readInGroup(route, topics, links, widths, vouching, untilCaughtUp);
+                    done = widths != null && readInGroup(route, topics, links, widths, vouching, enough);
                 } catch (Widths.Outgrown | CancellationException changed) {
                     LOG.log(Level.FINE, "The topics are settled anew", changed);
                 } catch (UnreleasedInstanceIdException taken) {
@@ -139,7 +143,7 @@ public final class Job {
             BrokerLinks links,
             Widths widths,
             Vouching vouching,
-            boolean untilCaughtUp)
+            Predicate<Reader> enough)
             throws IOException {
         var keys = new PollBudget();
         var values = new PollBudget();
@@ -161,10 +165,7 @@ public final class Job {
             var ingest = new Ingest(reader, allowance, new BadRecords(producer, kafka.badTopic), client, tally);
             survey.start();
             reader.subscribe(kafka.topics, ingest.underWay());
-            boolean done = ingest.runUntil(
-                    vouching,
-                    () -> stopped.getAsBoolean() || (untilCaughtUp && ingest.hasCaughtUp(lag)),
-                    this::isRerouted);
+            boolean done = ingest.runUntil(vouching, enough, this::isRerouted);
             wasInGroup = true;
             if (done && !stopped.getAsBoolean()) {
                 vouching.end(); // While the lag is still kept up to date.

@@ -15,7 +15,6 @@ import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -48,15 +47,6 @@ final class Partitions {
      */
     private final Map<String, Integer> firstWidths = new HashMap<>();
 
-    /** The reader has gone on past these records, but no commit may. */
-    final Parked parked = new Parked();
-
-    /** The cluster had no room after the records below these offsets were read. It may have had for later ones. */
-    private Map<TopicPartition, OffsetAndMetadata> doneAtLastTry = Map.of();
-
-    /** What earlier readers have done past their commits, until this one has got as far. */
-    private final Map<TopicPartition, ReadAhead> readAhead = new HashMap<>();
-
     private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
 
     /**
@@ -82,39 +72,6 @@ final class Partitions {
         return Map.copyOf(done);
     }
 
-    /** In each partition, the offset below which no record is parked either. */
-    private Map<TopicPartition, OffsetAndMetadata> applied() {
-        Map<TopicPartition, OffsetAndMetadata> applied = new HashMap<>(done);
-        parked.firsts()
-                .forEach((partition, first) -> applied.computeIfPresent(
-                        partition,
-                        (same, next) -> first.offset() < next.offset()
-                                ? new OffsetAndMetadata(first.offset(), first.leaderEpoch(), next.metadata())
-                                : next));
-        readAhead.forEach((partition, earlier) -> applied.put(partition, earlier.start));
-        return applied;
-    }
-
-    private String aheadInWords(TopicPartition partition, long committed) {
-        ReadAhead earlier = readAhead.get(partition);
-        OffsetAndMetadata next = Objects.requireNonNull(done.get(partition));
-        if (earlier != null) {
-            return earlier.words;
-        }
-        return committed < next.offset() ? ReadAhead.inWords(committed, parked.beginningsIn(partition), next) : "";
-    }
-
-    /** Some parked records were sent again when these offsets were done, and now have their results. */
-    void onTried(Map<TopicPartition, OffsetAndMetadata> doneThen) {
-        doneAtLastTry = doneThen;
-    }
-
-    /** Whether an earlier reader has done this record. Ask about each in order. A bad one has no id. */
-    boolean wasDone(ConsumerRecord<?, ?> record, String id) {
-        ReadAhead earlier = readAhead.isEmpty() ? null : readAhead.get(Polled.partitionOf(record));
-        return earlier != null && earlier.hasDone(record, id);
-    }
-
     private boolean isReadFromStart(TopicPartition partition, @Nullable OffsetAndMetadata known, Layout layout) {
         return known == null
                 ? partition.partition() >= firstWidths.getOrDefault(layout.ids().get(partition.topic()), 0)
@@ -127,27 +84,23 @@ final class Partitions {
      */
     Map<TopicPartition, OffsetAndMetadata> commits(Widths widths) {
         Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-        applied()
-                .forEach((partition, each) -> commits.put(
-                        partition,
-                        new OffsetAndMetadata(
-                                each.offset(),
-                                each.metadata()
-                                        + stored.destination.inWords()
-                                        + widths.inWords(each.metadata())
-                                        + FIRST_WIDTH
-                                        + firstWidths.get(each.metadata())
-                                        + backlog(partition).inWords(each.offset())
-                                        + aheadInWords(partition, each.offset())
-                                        + each.leaderEpoch()
-                                                .map(epoch -> EPOCH + epoch)
-                                                .orElse(""))));
+        done.forEach((partition, each) -> commits.put(
+                partition,
+                new OffsetAndMetadata(
+                        each.offset(),
+                        each.metadata()
+                                + stored.destination.inWords()
+                                + widths.inWords(each.metadata())
+                                + FIRST_WIDTH
+                                + firstWidths.get(each.metadata())
+                                + backlog(partition).inWords(each.offset())
+                                + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse(""))));
         return commits;
     }
 
     Map<TopicPartition, Bookmark> toBookmarks() {
         return Map.copyOf(Maps.transformValues(
-                applied(),
+                done,
                 each -> new Bookmark(
                         each.metadata(),
                         firstWidths.getOrDefault(each.metadata(), 0),
@@ -171,17 +124,11 @@ final class Partitions {
                 (same, before) -> new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), before.metadata())));
         next.forEach((partition, offset) ->
                 offset.leaderEpoch().ifPresent(epoch -> lag.onReplicated(partition, offset.offset(), epoch)));
-        readAhead
-                .entrySet()
-                .removeIf(each -> next.containsKey(each.getKey())
-                        && next.get(each.getKey()).offset() >= each.getValue().end);
         publish();
     }
 
     void forget(Collection<TopicPartition> partitions) {
         done.keySet().removeAll(partitions);
-        readAhead.keySet().removeAll(partitions);
-        parked.disown(partitions);
         publish();
     }
 
@@ -195,7 +142,6 @@ final class Partitions {
 
     /** Finds where each of these goes on. No record may be under way. */
     void place(Set<TopicPartition> assigned, Layout layout) {
-        doneAtLastTry = Map.of();
         Set<TopicPartition> existing = Sets.intersection(assigned, layout.partitions());
         Set<TopicPartition> taken = Set.copyOf(Sets.difference(existing, done.keySet()));
         Map<TopicPartition, OffsetAndMetadata> committed = taken.isEmpty() ? Map.of() : stored.of(taken, layout);
@@ -210,14 +156,11 @@ final class Partitions {
                 String why = firstWidth == 0 ? " is of a topic that was made again" : " was added";
                 LOG.warning(partition + why + ", and is read from its start.");
                 backlogs.remove(partition);
-                readAhead.remove(partition);
                 done.put(partition, new OffsetAndMetadata(0, id));
             } else if (known == null) {
                 fresh.add(partition);
             } else {
-                var start = new OffsetAndMetadata(known.offset(), epochOf(known), id);
-                done.put(partition, start);
-                ReadAhead.of(start, known.metadata()).ifPresent(earlier -> readAhead.put(partition, earlier));
+                done.put(partition, new OffsetAndMetadata(known.offset(), epochOf(known), id));
             }
         }
         if (!fresh.isEmpty()) {
@@ -329,7 +272,6 @@ final class Partitions {
         topics.offsets(Set.copyOf(refused.keySet()), OffsetSpec.earliest()).forEach((partition, oldest) -> {
             OffsetAndMetadata before = Objects.requireNonNull(done.get(partition));
             Backlog backlog = backlog(partition);
-            readAhead.remove(partition);
             if (before.offset() < oldest && oldest <= backlog.end && backlog.waitsAt(before.offset())) {
                 LOG.warning("Kafka has deleted the oldest records of " + partition
                         + " before the group did any, so it starts at " + oldest + ".");
@@ -368,17 +310,6 @@ final class Partitions {
     }
 
     private void publish() {
-        if (parked.isEmpty()) {
-            lag.onOwn(done);
-            return;
-        }
-        Map<TopicPartition, OffsetAndMetadata> vouched = applied();
-        if (!parked.areMissed()) {
-            vouched.replaceAll((partition, first) -> {
-                OffsetAndMetadata then = doneAtLastTry.getOrDefault(partition, first);
-                return then.offset() > first.offset() ? then : first;
-            });
-        }
-        lag.onOwn(vouched);
+        lag.onOwn(done);
     }
 }

@@ -35,7 +35,7 @@ record Polled(List<ConsumerRecord<byte[], byte[]>> records, Map<TopicPartition, 
         return new OffsetAndMetadata(record.offset() + 1, record.leaderEpoch(), "");
     }
 
-    static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
+    private static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
         return new TopicPartition(record.topic(), record.partition());
     }
 

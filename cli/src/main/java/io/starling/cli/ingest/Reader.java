@@ -55,15 +55,12 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
         /** These partitions' records will be read again, so they must never be called done. */
         default void disown(Collection<TopicPartition> partitions) {}
-
-        /** None is under way, and reading begins anew. */
-        default void onPlaced() {}
     }
 
     private final Consumer<byte[], byte[]> consumer;
     private final List<PollBudget> budgets;
     private final Survey survey;
-    final Partitions partitions;
+    private final Partitions partitions;
     private final Holes holes;
     private final Bookmarks bookmarks;
     private final Widths widths;
@@ -291,8 +288,6 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
             partitions.onOutOfRange(outOfRange);
         }
-        partitions.parked.onPlaced(partitions.done());
-        underWay.onPlaced();
         partitions.done().forEach(consumer::seek);
         given.clear();
         partitions.done().forEach((partition, next) -> given.put(partition, next.offset()));

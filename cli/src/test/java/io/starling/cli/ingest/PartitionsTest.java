@@ -10,16 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,69 +52,6 @@ class PartitionsTest {
         committed.putAll(partitions.commits(Widths.of(layout)));
         start();
         assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
-    }
-
-    @Test
-    void theNextReaderRepeatsOnlyTheParkedObjectsRecordsEvenIfItIsStoppedMidway() {
-        List<String> ids = List.of("old", "new", "van", "new", "old", "van", "new", "old");
-        fill(8);
-        start();
-        var records = IntStream.range(0, 8)
-                .mapToObj(offset -> record(offset, PRESENT_EPOCH))
-                .toList();
-        IntStream.of(1, 3, 5, 6)
-                .forEach(offset -> partitions.parked.onRefused(ids.get(offset), records.get(offset), false));
-        partitions.parked.onDone("new", records.get(1));
-        partitions.onDone(Map.of(OWN, new OffsetAndMetadata(7, Optional.of(PRESENT_EPOCH), "")));
-
-        for (int stoppedAt : new int[] {5, 8}) {
-            committed.putAll(partitions.commits(Widths.of(layout)));
-            start();
-            assertThat(partitions.done().get(OWN).offset()).isEqualTo(3);
-            assertThat(IntStream.range(3, 8)
-                            .filter(offset -> !partitions.wasDone(records.get(offset), ids.get(offset))))
-                    .containsExactly(3, 5, 6, 7);
-            assertThat(partitions.wasDone(record(4, PRESENT_EPOCH + 1), "old"))
-                    .as("in a log that was cut short")
-                    .isFalse();
-            read(stoppedAt - 1);
-        }
-
-        assertThat(partitions.commits(Widths.of(layout)).get(OWN).offset()).isEqualTo(8);
-    }
-
-    @Test
-    void aCommitWithTooManyParkedObjectsVouchesOnlyForThoseThatFit() {
-        fill(1);
-        start();
-        IntStream.range(0, 5000)
-                .forEach(car -> partitions.parked.onRefused("car-" + car, record(2 * car, PRESENT_EPOCH), false));
-        partitions.onDone(Map.of(OWN, new OffsetAndMetadata(10_000, Optional.of(PRESENT_EPOCH), "")));
-        assertThat(partitions.parked.hasTooManyObjects()).isTrue();
-
-        committed.putAll(partitions.commits(Widths.of(layout)));
-        start();
-
-        assertThat(committed.get(OWN).metadata()).hasSizeLessThan(4096);
-        assertThat(IntStream.range(0, 5000))
-                .noneMatch(car -> partitions.wasDone(record(2 * car, PRESENT_EPOCH), "car-" + car));
-        assertThat(partitions.wasDone(record(2 * ReadAhead.MOST_BEGINNINGS + 1, PRESENT_EPOCH), "old"))
-                .isTrue();
-    }
-
-    private static ConsumerRecord<byte[], byte[]> record(int offset, int epoch) {
-        return new ConsumerRecord<>(
-                "fixes",
-                0,
-                offset,
-                0,
-                TimestampType.CREATE_TIME,
-                0,
-                0,
-                null,
-                null,
-                new RecordHeaders(),
-                Optional.of(epoch));
     }
 
     @Test

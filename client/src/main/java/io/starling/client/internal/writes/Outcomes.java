@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** The results of one call's writes, which the writer fills in as their attempts end. */
 final class Outcomes extends WriteResults {
     private static final long NO_LIMIT = Long.MAX_VALUE;
-    private static final Bars.Refusal HAD_ROOM = new Bars.Refusal("", false);
 
     private final int size;
 
@@ -29,7 +28,7 @@ final class Outcomes extends WriteResults {
 
     private @Nullable WriteDetail @Nullable [] details;
 
-    private Bars.@Nullable Refusal[] lacksOfRoom = {};
+    private @Nullable String[] lacksOfRoom = {};
 
     Outcomes(int size) {
         this.size = size;
@@ -59,21 +58,12 @@ final class Outcomes extends WriteResults {
 
     @Override
     public String lackOfRoom(int index) {
-        return refusalForRoom(index).reason();
+        return index < lacksOfRoom.length ? Objects.requireNonNullElse(lacksOfRoom[index], "") : "";
     }
 
-    @Override
-    public boolean laterMayFit(int index) {
-        return refusalForRoom(index).laterMayFit();
-    }
-
-    private Bars.Refusal refusalForRoom(int index) {
-        return index < lacksOfRoom.length ? Objects.requireNonNullElse(lacksOfRoom[index], HAD_ROOM) : HAD_ROOM;
-    }
-
-    void markNoRoom(int index, Bars.Refusal refusal) {
-        lacksOfRoom = lacksOfRoom.length < size ? new Bars.Refusal[size] : lacksOfRoom;
-        lacksOfRoom[index] = refusal;
+    void markNoRoom(int index, String reason) {
+        lacksOfRoom = lacksOfRoom.length < size ? new String[size] : lacksOfRoom;
+        lacksOfRoom[index] = reason;
     }
 
     @Override

@@ -13,7 +13,7 @@ public final class Submission {
 
     private static final int BYTES_PER_CALL = 700;
 
-    final WritePage page;
+    private final WritePage page;
 
     private final int size;
     private final long memoryBytes;
@@ -33,12 +33,6 @@ public final class Submission {
 
     /** It is stamped with no later time than this. */
     long stampNanos = Batch.NEVER;
-
-    /** Those of its series, if it is in one. */
-    @Nullable
-    Bars bars;
-
-    boolean liftsBars;
 
     /** Only one that is worth a request of its own has any. */
     @Nullable
@@ -61,11 +55,6 @@ public final class Submission {
         this.submittedNanos = submittedNanos;
         unsettled = size;
         results = new Outcomes(unsettled);
-    }
-
-    public void joinSeries(Bars itsBars, boolean liftsThem) {
-        bars = itsBars;
-        liftsBars = liftsThem;
     }
 
     public int size() {

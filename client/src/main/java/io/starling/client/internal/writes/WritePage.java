@@ -73,10 +73,6 @@ public final class WritePage {
         return sheet.add();
     }
 
-    long idHash(int row) {
-        return idHashes[row] >>> 1;
-    }
-
     /** The last row has all its cells. */
     public void complete() {
         int row = sheet.rows() - 1;

@@ -357,9 +357,6 @@ public final class Writer implements WriteLinks.Listener {
         heldUp.remove(submission);
         inboxBacklog -= submission.size();
         names.onWrites(submission.size());
-        if (submission.bars != null && submission.liftsBars) {
-            submission.bars.liftFor(submission.page, submission.size());
-        }
         return submission;
     }
 
@@ -387,8 +384,7 @@ public final class Writer implements WriteLinks.Listener {
             while (next < end) {
                 boolean usual = submission.garbled.isEmpty()
                         && filling.fits(submission, next, end)
-                        && doubts.stopNone(submission, next, end)
-                        && (submission.bars == null || submission.bars.stopNone(submission.page, next, end));
+                        && doubts.stopNone(submission, next, end);
                 int free = usual ? holders.claimWhileFree(submission, next, end, filling) : next;
                 if (free > next) {
                     filling.add(submission, next, free, countsFromNanos);
@@ -409,12 +405,6 @@ public final class Writer implements WriteLinks.Listener {
         }
         if (submission.garbled.get(index)) {
             settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
-            return;
-        }
-        Bars.Refusal bar = submission.bars == null ? null : submission.bars.of(submission.page, index);
-        if (bar != null) {
-            submission.results.markNoRoom(index, bar);
-            settle(submission, index, Outcome.REFUSED, 0, error(bar.reason()));
             return;
         }
         Doubts.Doubt doubt = doubts.before(submission, index);
@@ -631,7 +621,6 @@ public final class Writer implements WriteLinks.Listener {
             retry.notBeforeNanos += retryNanos;
         }
         WriteDetail failure = error(reply.getReason());
-        var lackOfRoom = Bars.Refusal.of(reply);
         int details = 0;
         int position = 0;
         for (Batch.Run run : batch.runs) {
@@ -647,10 +636,7 @@ public final class Writer implements WriteLinks.Listener {
                     detail = failure;
                 }
                 if (retry.findsNoRoom && (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
-                    run.submission.results.markNoRoom(index, lackOfRoom);
-                    if (run.submission.bars != null) {
-                        run.submission.bars.add(run.submission.page, index, lackOfRoom);
-                    }
+                    run.submission.results.markNoRoom(index, reply.getReason());
                 }
                 switch (outcome) {
                     case REFUSED -> fail(run.submission, index, triedNanos, retry, failure);
@@ -739,9 +725,7 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private void fail(Submission submission, int index, long triedNanos, Batch retry, WriteDetail cause) {
-        if (retry.findsNoRoom && submission.bars != null) {
-            end(retry, submission, index, index + 1, cause);
-        } else if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
+        if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
             retry.takeOver(submission, index, triedNanos);
         } else {
             drop(retry, submission, index, index + 1, cause, triedNanos, loop.now());
@@ -870,12 +854,8 @@ public final class Writer implements WriteLinks.Listener {
                     Names.triedNanos(submission, from, to, triedNanos, now),
                     now);
         }
-        stopFor(cause);
-        end(batch, submission, from, to, cause);
-    }
-
-    private void end(Batch batch, Submission submission, int from, int to, WriteDetail cause) {
         batch.attempts.onDropped();
+        stopFor(cause);
         submission.results.setRefused(from, to, cause);
         doubts.onGivenUp(batch, submission, from, to, loop.now());
         onSettled(submission, to - from);
