@@ -20,4 +20,4 @@ The two floods failed once each, at moments when no thread was busy. They held i
 
 **Test.** `FileTableTest`, `GridRehearsalTest`, and `LoopsTest.aSpacesChoreWaitsBehindNoCrowdOfOthers` cover the new parts. The delays themselves show only with a clock and real processes, as do the flag and the ended sockets.
 
-**What is left.** On five cores the streams held in three runs of five, where they had failed in all six before. The other two had one stale line each. The first query of `star` took 0.1 to 0.2 s. With a load of 168 on the 32 cores, four of the seven cases held. So K122 stays, narrowed.
+**What is left.** On five cores the streams held in three runs of five, where they had failed in all six before. The other two had one stale line each. Two whole runs shared their cores with other work, and four of the seven cases held in each. There the two huge polygons cost the bystander 0.2 to 0.5 s, and about 0.5 s without these fixes. Why they do so was not looked into. No run had eight quiet cores, so K122 stays.
