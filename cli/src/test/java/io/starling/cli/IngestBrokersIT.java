@@ -89,15 +89,9 @@ class IngestBrokersIT extends WithKafka {
             running = starling.start(ingest);
             until(running, () -> count() == 100);
         }
-        long killedAt = System.nanoTime(); // TMP
         sendCars(0, 100);
 
         until(running, () -> count() == 200);
-        System.out.println("STALL " + (System.nanoTime() - killedAt) / 1e9 + " "
-                + starling.output()
-                        .lines()
-                        .filter(l -> l.contains("Kafka lists"))
-                        .count()); // TMP
 
         assertThat(admin.describeCluster().nodes().get()).hasSize(1);
         until(running, () -> !isStale());

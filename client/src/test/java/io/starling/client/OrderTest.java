@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
@@ -248,6 +249,21 @@ class OrderTest extends TwoGateways {
         assertThat(time.await(client.write(removal(99))).outcome()).isEqualTo(Outcome.APPLIED);
         assertThat(hasEnded).isTrue();
         assertThat(Collections.max(seconds)).isBetween(400L, 500L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K199: each repeat has a request of its own", withExceptions = AssertionError.class)
+    void theRepeatsOfOneCallsMarksShareARequest() {
+        answer(Outcome.UNKNOWN, Outcome.APPLIED);
+        List<Write> writes = new ArrayList<>();
+        IntStream.range(0, 100)
+                .forEach(car -> writes.add(CLAIM.toBuilder().setId("car-" + car).build()));
+        IntStream.range(0, 100).forEach(car -> writes.add(plain("car-" + car, 1)));
+
+        write(options(first).retryFor(Duration.ZERO), writes);
+
+        assertThat(requests.stream().filter(request -> request.get(0).hasMark()))
+                .hasSize(2);
     }
 
     /** A node of 0.8.0 would end the call for that field. */
