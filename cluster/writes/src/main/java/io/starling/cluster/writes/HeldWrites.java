@@ -13,7 +13,8 @@ final class HeldWrites {
 
     private record Sender(String space, long name) {}
 
-    private record Said(long sentNanos, TicketBook.Entry ticket) {}
+    /** The sender's own stamps order its words. This node's reading of them jumps when it hears the cluster's time again. */
+    private record Said(long stampMs, TicketBook.Entry ticket) {}
 
     private final TicketBook book;
 
@@ -31,25 +32,26 @@ final class HeldWrites {
         long unnamedNanos = request.heldNanos() < Freshness.GRACE_NANOS ? 0 : request.heldNanos();
         long ageNanos = Math.max(droppedNanos, request.sender() != 0 ? request.holdingNanos() : unnamedNanos);
         if (request.sender() != 0) {
-            replace(new Sender(space, request.sender()), request.senderName(), ageNanos, sentNanos, nowNanos);
+            replace(new Sender(space, request.sender()), request, ageNanos, sentNanos, nowNanos);
         } else if (ageNanos != 0) {
             book.open(space, sentNanos - ageNanos, request.senderName()).fail(nowNanos + Freshness.PROMISED_NANOS);
         }
     }
 
-    private synchronized void replace(Sender sender, String name, long ageNanos, long sentNanos, long nowNanos) {
+    private synchronized void replace(Sender sender, Writes request, long ageNanos, long sentNanos, long nowNanos) {
         while (!words.isEmpty() && words.values().iterator().next().ticket.isClosed()) {
             words.removeFirst();
         }
         Said before = words.get(sender);
-        if (before != null && before.sentNanos - sentNanos > TimeUnit.MILLISECONDS.toNanos(2)) {
+        long stampMs = request.stamp().sentMs();
+        if (before != null && stampMs != 0 && before.stampMs - stampMs > 2) {
             return; // It was overtaken on another connection. Stamps are in whole milliseconds.
         }
         words.remove(sender);
         if (ageNanos != 0) {
-            TicketBook.Entry ticket = book.open(sender.space, sentNanos - ageNanos, name);
+            TicketBook.Entry ticket = book.open(sender.space, sentNanos - ageNanos, request.senderName());
             ticket.fail(nowNanos + WORD_NANOS);
-            words.put(sender, new Said(sentNanos, ticket));
+            words.put(sender, new Said(stampMs, ticket));
         }
         if (before != null) {
             before.ticket.close();
