@@ -1,8 +1,10 @@
 package io.starling.server.api.intake;
 
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.NetUtil;
 import io.starling.server.net.Networks;
 import java.io.IOException;
+import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -139,10 +141,22 @@ final class Listener extends NioServerSocketChannel implements Backlog {
     protected void doClose() throws Exception {
         try {
             if (isActive()) {
-                doReadMessages(List.of());
+                leaveSelector();
+                for (int taken = 0; taken <= NetUtil.SOMAXCONN; taken += MOST_AT_ONCE) {
+                    doReadMessages(List.of());
+                }
             }
         } finally {
             super.doClose();
+        }
+    }
+
+    /** Java closes a socket that a selector holds only at its next poll, and until then the kernel would accept more callers. */
+    private void leaveSelector() throws IOException {
+        if (isRegistered()) {
+            SelectionKey key = registration().attachment();
+            key.cancel();
+            key.selector().selectNow();
         }
     }
 

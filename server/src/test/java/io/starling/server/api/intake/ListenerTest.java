@@ -3,16 +3,19 @@ package io.starling.server.api.intake;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Tickets;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -68,6 +71,31 @@ class ListenerTest {
 
         assertThat(longestLagNanos).hasValueGreaterThan(MILLISECONDS.toNanos(CROWD * 100));
         assertThat(arrivals).containsOnly(Arrival.live(0));
+    }
+
+    @Test
+    void nobodyGetsInOnceItHasClosedThoughItsLoopHasNotPolledSince() throws Exception {
+        try {
+            Channel listener = new ServerBootstrap()
+                    .group(loops.acceptor(), loops)
+                    .channelFactory(loops.listeners(false, () -> {}, this::setUp))
+                    .childHandler(new ChannelInboundHandlerAdapter())
+                    .bind(InetAddress.getLoopbackAddress(), 0)
+                    .sync()
+                    .channel();
+            var address = (InetSocketAddress) listener.localAddress();
+
+            Throwable refusal = loops.acceptor()
+                    .submit(() -> {
+                        listener.close().sync();
+                        return catchThrowable(() -> new Socket(address.getAddress(), address.getPort()).close());
+                    })
+                    .get();
+
+            assertThat(refusal).isInstanceOf(ConnectException.class);
+        } finally {
+            loops.shutdownGracefully(0, 1000, MILLISECONDS).sync();
+        }
     }
 
     /** Those after the first so many bring writes. */
