@@ -8,6 +8,8 @@
 
 **Fix.** No client sends a mark that may have applied once its first attempt is eight minutes old. The next write then waits until no copy is valid.
 
-**Cost.** Such a call ends as `unknown` after eight minutes, whatever its time for retries.
+**Cost.** Such a call ends as `unknown` after eight minutes, whatever its time for retries. The next write can then wait for up to 70 s in Python and TypeScript.
+
+**Not confirmed on real nodes.** The run that showed it was repeated once, and gave up when a call took over 60 s, presumably in that wait.
 
 **Tests.** `OrderTest.noUnknownMarkIsSentForLongerThanItsKeyLasts`, and its twins.

@@ -11,3 +11,10 @@
 **Cost.** Such a write is retried for one second, not ten, if its object has another. A write that comes within that second waits for the rest of it, and can make nearby results stale for as long.
 
 **Tests.** `WaitingWritesTest.andIsSentMeanwhile`, which was expected to fail, `GivingWayTest`, and their twins in `test_failures.py` and `failures.test.js`.
+
+## Marks that pile up
+
+The independent test of this fix, run by a model, sent two refused marks a second to one car. Each took its own second to give way, so in Python and TypeScript that car's reports took 41 and 57 s, and ever longer.
+There a write now needs only one refusal once an earlier one in its queue has given way. The same run then had 1.0 and 1.4 s. `test_those_behind_it_need_only_one_so_that_none_pile_up` and its twin show it.
+
+**What is left,** for lack of time. Java lacks that rule, and its reports took up to 9.8 s, which its time for retries bounds. Behind a proxy each such mark is `unknown` and is waited out for about 7 s, so the queue can still grow in Python and TypeScript. `test_nor_do_they_behind_a_proxy` is expected to fail.

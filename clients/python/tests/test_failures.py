@@ -147,6 +147,27 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(await self.outcomes([large, PLAIN]), ["refused", "applied"])
             self.assertEqual(self.sent, [[large, PLAIN][:together]] * 2 + [[PLAIN]])
 
+    async def test_those_behind_it_need_only_one_so_that_none_pile_up(self):
+        self.skip_waits()
+        self.starling._nodes.retry_for = 10
+        self.replies = [[NO_ROOM], [NO_ROOM], ["applied"], [NO_ROOM], ["applied"]]
+        self.assertEqual(await self.outcomes([MARK, PLAIN] * 2), ["refused", "applied"] * 2)
+
+    @unittest.expectedFailure  # K52: behind a proxy each is unknown, and is waited out before the next leaves.
+    async def test_nor_do_they_behind_a_proxy(self):
+        async def serve(request):
+            headers = {"Starling-Cluster": "c1", "Starling-Time": str(int(1000 * self.now))}
+            plain = request.path != "/v1/write" or await request.json() == PLAIN
+            line = {"outcome": "applied"} if plain else {**NO_ROOM, "outcome": "unknown"}
+            return web.Response(text=json.dumps({"id": "car", **line}) + "\n", headers=headers)
+
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        self.skip_waits()
+        start = self.now
+        async with Starling(str(server.make_url(""))) as starling:
+            await starling.write([*({**MARK, "key": str(key)} for key in range(10)), PLAIN])
+        self.assertLess(self.now - start, 25)
+
     async def test_or_later_once_the_next_is_made(self):
         self.replies = [[NO_ROOM], [NO_ROOM], ["applied"]]
         self.starling._nodes.retry_for = 60

@@ -32,6 +32,8 @@ interface Entry {
   /** While it is being delivered: ends it, and those that share its request, if they are in the way. */
   giveWay?: (() => boolean) | undefined;
   hasGivenWay?: true;
+  /** One is enough once a write before it in the queue has given way, or that queue could only grow. */
+  attemptsBeforeGivingWay: number;
   /** As it counts in the backlog, if it does. */
   wait?: Wait | undefined;
   /** The next write to its object. */
@@ -70,7 +72,14 @@ export class Turns {
       const call = { path, openWrites: places.length, hasThrown: false, resolve, reject };
       const entries = places.map((place): Entry => {
         const write = encode(writes[place]!);
-        return { call, write, id: write.id, isTaken: false, settle: (result) => (results[place] = result) };
+        return {
+          call,
+          write,
+          id: write.id,
+          isTaken: false,
+          attemptsBeforeGivingWay: ATTEMPTS_BEFORE_GIVING_WAY,
+          settle: (result) => (results[place] = result),
+        };
       });
       const free = entries.filter(({ id }) => !this.#last.has(id));
       const heldBy = entries.flatMap(({ id }) => this.#last.get(id) ?? []);
@@ -129,10 +138,11 @@ export class Turns {
         entry.delivery = delivery;
         entry.settle((entry.result = delivery.results[place]!));
       });
+    const fewestAttempts = due.reduce((least, entry) => Math.min(least, entry.attemptsBeforeGivingWay), Infinity);
     const giveWay = (): boolean => {
-      if (!delivery.isResting || delivery.withoutRoom < ATTEMPTS_BEFORE_GIVING_WAY) return false;
+      if (!delivery.isResting || delivery.withoutRoom < fewestAttempts) return false;
       for (const [place, entry] of due.entries()) {
-        if (!isInTheWay(entry)) continue;
+        if (!isInTheWay(entry) || delivery.withoutRoom < entry.attemptsBeforeGivingWay) continue;
         entry.hasGivenWay = true;
         delivery.leaveOut(place);
       }
@@ -197,7 +207,8 @@ export class Turns {
       else this.#backlog.remove(wait, result?.snapshot);
     }
     if (--call.openWrites === 0) call.resolve();
-    if (!next) this.#last.delete(id);
+    if (next) next.attemptsBeforeGivingWay = entry.hasGivenWay ? 1 : entry.attemptsBeforeGivingWay;
+    else this.#last.delete(id);
     const due = [];
     for (let each = next; each && !each.isTaken && each.call.path === next?.call.path; each = each.next) due.push(each);
     return due;

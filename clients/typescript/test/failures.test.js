@@ -160,6 +160,13 @@ test('a write without room gives way to the next after two attempts', async (con
   }
 });
 
+test('those behind it need only one, so that none pile up', async (context) => {
+  const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 5000 });
+  context.after(() => client.close());
+  replies = [[NO_ROOM], [NO_ROOM], ['applied'], [NO_ROOM], ['applied']];
+  assert.deepEqual(await outcomesAt(client, [MARK, PLAIN, MARK, PLAIN]), ['refused', 'applied', 'refused', 'applied']);
+});
+
 test('or later, once the next is made', async (context) => {
   const client = new Starling(nodes, { patienceMs: 30_000, retryForMs: 60_000 });
   context.after(() => client.close());

@@ -45,6 +45,8 @@ class Entry:
     give_way: Callable[[], bool] | None = None
     """While it is being delivered: ends it, and those that share its request, if they are in the way."""
     has_given_way: bool = False
+    attempts_before_giving_way: int = ATTEMPTS_BEFORE_GIVING_WAY
+    """One is enough once a write before it in the queue has given way, or that queue could only grow."""
     wait: Wait | None = None
     """As it counts in the backlog, if it does."""
     next: "Entry | None" = None
@@ -160,10 +162,10 @@ class Turns:
                 entry.result, entry.delivery = result, delivery
 
         def give_way() -> bool:
-            if not delivery.is_resting or delivery.without_room < ATTEMPTS_BEFORE_GIVING_WAY:
+            if not delivery.is_resting or delivery.without_room < fewest_attempts:
                 return False
             for place, entry in enumerate(due):
-                if entry.is_in_the_way:
+                if entry.is_in_the_way and delivery.without_room >= entry.attempts_before_giving_way:
                     entry.has_given_way = True
                     delivery.leave_out(place)
             self._free_others(request, later, failed)
@@ -176,6 +178,7 @@ class Turns:
             if all(call.is_over() for call in calls):
                 delivery.abandon()
 
+        fewest_attempts = min(entry.attempts_before_giving_way for entry in due)
         calls = {entry.batch.call for entry in due}
         delivery = Delivery(self._nodes, due[0].batch.path, [entry.write for entry in due], before_retry)
         ends = asyncio.gather(*(call.ended for call in calls), return_exceptions=True)
@@ -248,6 +251,7 @@ class Turns:
         if entry.next is None:
             del self._last[entry.id]
             return []
+        entry.next.attempts_before_giving_way = 1 if entry.has_given_way else entry.attempts_before_giving_way
         due, path = [], entry.next.batch.path
         while entry.next and not entry.next.is_taken and entry.next.batch.path == path:
             entry = entry.next
