@@ -23,12 +23,14 @@ class CrewTest {
     private final List<String> heard = new ArrayList<>();
     private final List<HostedRegion> regions;
     private final Env env;
+    private Crew crew;
     private Crew.Shift<HostedRegion> shift;
     private int cores = 4;
     private int ownCores = Integer.MAX_VALUE;
     private long nanos;
     private long nanosPerRegion;
     private int threadsUsed;
+    private float ownCpu;
 
     CrewTest() {
         var node = new World(1).node("host");
@@ -42,6 +44,11 @@ class CrewTest {
             @Override
             public int threadsFor(long workNanos) {
                 return 1;
+            }
+
+            @Override
+            public float cpu() {
+                return ownCpu;
             }
 
             @Override
@@ -69,7 +76,8 @@ class CrewTest {
     }
 
     private Crew.Shift<HostedRegion> newShift() {
-        return new Crew(env, 2, this::hear).newShift(region -> region.id, (region, hand) -> {
+        crew = new Crew(env, 2, this::hear);
+        return crew.newShift(region -> region.id, (region, hand) -> {
             nanos += nanosPerRegion;
             hand.results.partial(region.id, 3, 1.5, false, new byte[] {9, 8, 7, 6}, 1, 2);
             hand.results.pieceEnded(region.id);
@@ -100,6 +108,17 @@ class CrewTest {
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         ownCores = left;
         assertThat(rounds(1, 20_000_000)).isEqualTo(threads);
+    }
+
+    @Test
+    void lastingWorkGetsMoreThreadsThanThatAndABurstDoesNot() {
+        ownCores = 2;
+        ownCpu = 0.75f;
+        assertThat(reportedRounds(3, 20_000_000)).as("a burst").isEqualTo(2);
+        assertThat(reportedRounds(100, 20_000_000)).as("12 s of it").isEqualTo(3);
+
+        nanos += 10_000_000_000L;
+        assertThat(reportedRounds(2, 20_000_000)).as("a burst after a rest").isEqualTo(2);
     }
 
     @Test
@@ -167,6 +186,15 @@ class CrewTest {
         assertThat(rounds(3, 20_000_000)).isEqualTo(4);
         assertThat(heard).hasSize(regions.size());
         assertThat(room.usedBytes()).isBetween(500_000L, room.limitBytes() / 32);
+    }
+
+    /** The host reports its CPU after each. */
+    private int reportedRounds(int count, long eachRegionsNanos) {
+        for (int round = 0; round < count; round++) {
+            rounds(1, eachRegionsNanos);
+            var unused = crew.meanCpu();
+        }
+        return threadsUsed;
     }
 
     /** Returns how many threads the last round took. */
