@@ -4,7 +4,7 @@
 
 ## The problem
 
-[Entry 1190](1190-fewer-threads-on-five-machines.md) gave a ledger and a host half of their node's cores each, which helps in a shortage. In three quiet pairs, `roads` then had a p50 of 93, 60 and 82 ms against 50, 36 and 36 on 0.8.0, and a p99 of 243, 138 and 154 against 146, 102 and 98.
+[Entry 1190](1190-threads-on-five-machines.md) gave a ledger and a host half of their node's cores each, which helps in a shortage. In three quiet pairs, `roads` then had a p50 of 93, 60 and 82 ms against 50, 36 and 36 on 0.8.0, and a p99 of 243, 138 and 154 against 146, 102 and 98.
 Under `roads` a host uses about 2.2 cores for good, and under `rush` under one. Three threads that idle between shifts are then nearly full: each host's own thread took 0.84 cores, against 0.6 on 0.8.0, while 7 to 10 of the machine's cores were idle.
 
 ## The rule
