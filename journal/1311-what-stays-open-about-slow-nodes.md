@@ -9,3 +9,4 @@ Each has a test that is expected to fail. None was attempted in code. K29 and K1
 | K106 | [1001](1001-why-full-links-do-not-recover.md) found that the backlog needs about 7 s to drain on a fifth of a link, and that the leader's link is the full one. Writers would have to avoid that gateway. | `ShortageTest.soDoLinksThatLongRoundsNearlyFill` |
 | K32 | Only the node that refused a write has its rows, so nobody else can find the retry. Tickets would have to be handed to another gateway before the loss. | `DoubtsTest` |
 | K12 | Voters change one seat at a time, so four come between three and five. It takes joint consensus, which must also fit the comparison of logs after a restart. | `AbsentPlacesTest` |
+| K186 | Found by the independent test of slow nodes, run by a model, too late for a fix. `Voters.successor` only prefers voters without a bad link. A leader that is merely slow should stay if there is none. | `DrainTest.norDoesASlowSpellOfTheLeader` |

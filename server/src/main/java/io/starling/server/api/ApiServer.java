@@ -162,7 +162,7 @@ public final class ApiServer implements AutoCloseable {
             return new Entry.Opening(grpc.build(builder).start(), port);
         };
         ports.writes().attach(loops);
-        var entry = new Entry(setup.address(), opener, loops::hasCallers);
+        var entry = new Entry(setup.address(), opener, loops, ports.writes().tickets());
         ports.writes().tickets().attach(entry);
         return new ApiServer(ports.writes(), entry, loops, workers);
     }

@@ -5,6 +5,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Server;
 import io.netty.channel.Channel;
 import io.starling.cluster.port.Door;
+import io.starling.cluster.port.Tickets;
+import io.starling.server.api.intake.Loops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -13,7 +15,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +24,7 @@ final class Entry implements Door {
 
     private static final Duration ANSWERING = Duration.ofMillis(500);
     private static final Duration LOOK = Duration.ofMillis(20);
+    private static final Duration BEHIND = Duration.ofMillis(150);
     private static final Duration NEXT_BINDING = Duration.ofSeconds(1);
 
     /** One spell of listening. */
@@ -33,7 +35,8 @@ final class Entry implements Door {
     }
 
     private final Opener opener;
-    private final BooleanSupplier hasCallers;
+    private final Loops loops;
+    private final Tickets tickets;
     private final InetSocketAddress address;
 
     /** It has a thread only while it has work. */
@@ -51,9 +54,10 @@ final class Entry implements Door {
     private boolean isOver;
 
     /** Returns once the port is bound. */
-    Entry(InetSocketAddress address, Opener opener, BooleanSupplier hasCallers) throws IOException {
+    Entry(InetSocketAddress address, Opener opener, Loops loops, Tickets tickets) throws IOException {
         this.opener = opener;
-        this.hasCallers = hasCallers;
+        this.loops = loops;
+        this.tickets = tickets;
         opening = opener.open(address);
         this.address = (InetSocketAddress) opening.server.getListenSockets().get(0);
     }
@@ -70,10 +74,11 @@ final class Entry implements Door {
     public void shut(Runnable then) {
         isWanted = false;
         keeper.execute(() -> {
+            stopListening();
             hangUp("this node is too slow, and closes its port. Try another node.", System.nanoTime());
             opening.port.endLink();
             // A starved node may take longer to read its last bytes than a stop would wait.
-            while (!isWanted && hasCallers.getAsBoolean()) {
+            while (!isWanted && loops.hasCallers()) {
                 Uninterruptibles.sleepUninterruptibly(LOOK);
             }
             then.run();
@@ -94,6 +99,17 @@ final class Entry implements Door {
     synchronized void close(long endNanos) {
         isOver = true;
         hangUp("this node is stopping. Try another node.", endNanos);
+    }
+
+    /** A node that is behind with its sockets may reset some unread, which then count as failed writes to any space. */
+    private synchronized void stopListening() {
+        if (isOpen) {
+            long handedNanos = loops.handedNanos();
+            opening.server.shutdown();
+            if (loops.nanos() - handedNanos - loops.allowanceNanos() > BEHIND.toNanos()) {
+                tickets.open(Tickets.EVERY_SPACE, handedNanos).fail();
+            }
+        }
     }
 
     private synchronized void hangUp(String reason, long endNanos) {

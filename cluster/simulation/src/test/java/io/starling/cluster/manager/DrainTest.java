@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is called drained can be thrown away at once. */
 class DrainTest {
@@ -294,6 +295,29 @@ class DrainTest {
     @Test
     void norOneThatReachesNoOtherVoter() {
         drainTheLeaderBesideBadLinksFrom(1, 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K186: a slow leader hands over even to an end of a bad link",
+            withExceptions = AssertionError.class)
+    void norDoesASlowSpellOfTheLeader() {
+        var cluster = new TestCluster(3);
+        int leader = Integer.parseInt(
+                cluster.await(s -> s.getProblemsCount() == 0).getLeader().substring(1));
+        cluster.world.network().cut(name((leader + 1) % 3), name((leader + 2) % 3));
+        cluster.world.network().cut(name((leader + 2) % 3), name((leader + 1) % 3));
+        cluster.world.runFor(millis(10_000));
+
+        for (int i = 0; i < 150; i++) {
+            cluster.world.node(name(leader)).pause();
+            cluster.world.runFor(millis(54));
+            cluster.world.node(name(leader)).resume();
+            cluster.world.runFor(millis(6));
+        }
+        cluster.world.runFor(millis(30_000));
+
+        assertThat(cluster.status(leader).orElseThrow().getNodesCount()).isEqualTo(3);
     }
 
     private static void drainTheLeaderBesideBadLinksFrom(int... ends) {
