@@ -8,8 +8,10 @@
 
 **Fix.** `Access` reads lists, and turns each rule that opens something at some time into a plain tag before any other rule sees it. `Signs` follows that order.
 
+A second independent test found that GraphHopper still opened `yes @ (06:00-10:00 AND disabled)`, and that only the last value of a list counted. It no longer sees conditions, and lists are read.
+
 **Left as it is.** `motor_vehicle:backward=psv` is no value of that key, and closes nothing. Seasons without hours or weekdays open nothing.
 
 **Cost.** One more look at each key of a way while a map is built.
 
-**Test.** New cases of `RoadRulesTest.tagsGiveAccessAndDirection`, and `aGateThatOpensAtSomeHoursIsOpen`. Six failed before.
+**Test.** New cases of `RoadRulesTest.tagsGiveAccessAndDirection`, and `aGateThatOpensAtSomeHoursIsOpen`. Six failed before, and two more before the second fix.

@@ -1,12 +1,12 @@
 package io.starling.cli.maps;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What the value of a tag such as {@code motor_vehicle} means. It may be a list. */
@@ -19,8 +19,8 @@ final class Access {
     private static final String CONDITIONAL = ":conditional";
     private static final Pattern CONDITIONAL_KEY = Pattern.compile(KEY + "(:forward|:backward)?" + CONDITIONAL);
 
-    /** A value and its condition, which may hold semicolons if it is in brackets. */
-    private static final Pattern RULE = Pattern.compile("(\\w+)\\s*@\\s*((?:\\([^)]*\\)|[^;(]+)*+)");
+    /** Some values and their condition, which may hold semicolons if it is in brackets. */
+    private static final Pattern RULE = Pattern.compile("([^@]++)@((?:\\([^)]*\\)|[^;(]+)*+)");
 
     private static final Pattern HOURS =
             Pattern.compile("\\d:\\d\\d|\\b(Mo|Tu|We|Th|Fr|Sa|Su|PH|SH|sunrise|sunset|dawn|dusk)\\b");
@@ -35,24 +35,27 @@ final class Access {
         return !opens(value) && !Collections.disjoint(NO, listed(value));
     }
 
-    /** A map has no time of day, so what is open to all at some hours is open. */
+    /** The same without conditions. A map has no time of day, so what is open to all at some hours is open. */
     static Map<String, String> atOpenHours(Map<String, String> tags) {
-        Map<String, String> open = tags;
-        for (Map.Entry<String, String> tag : tags.entrySet()) {
-            String key = tag.getKey();
-            if (key.endsWith(CONDITIONAL) && CONDITIONAL_KEY.matcher(key).matches()) {
-                for (Matcher rule = RULE.matcher(tag.getValue()); rule.find(); ) {
-                    if (opens(rule.group(1)) && isOnlyATime(rule.group(2))) {
-                        open = new HashMap<>(open);
-                        open.merge(
-                                key.substring(0, key.length() - CONDITIONAL.length()),
-                                rule.group(1),
-                                (always, sometimes) -> opens(always) ? always : sometimes);
-                    }
-                }
-            }
+        if (tags.keySet().stream().noneMatch(Access::isConditional)) {
+            return tags;
         }
+        Map<String, String> open = new HashMap<>(Maps.filterKeys(tags, key -> !isConditional(key)));
+        Maps.filterKeys(tags, Access::isConditional)
+                .forEach((key, rules) -> RULE.matcher(rules)
+                        .results()
+                        .filter(rule -> isOnlyATime(rule.group(2)))
+                        .flatMap(rule -> listed(rule.group(1).strip()).stream())
+                        .filter(YES::contains)
+                        .forEach(value -> open.merge(
+                                key.substring(0, key.length() - CONDITIONAL.length()),
+                                value,
+                                (always, sometimes) -> opens(always) ? always : sometimes)));
         return open;
+    }
+
+    private static boolean isConditional(String key) {
+        return key.endsWith(CONDITIONAL) && CONDITIONAL_KEY.matcher(key).matches();
     }
 
     private static boolean isOnlyATime(String condition) {
