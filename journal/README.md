@@ -41,6 +41,8 @@ so start from this list of the decisions that hold today. Entries below 700 that
 | Where the time goes | [Five nodes](970-where-the-time-goes-on-five-nodes.md), [two regressions](971-two-regressions-at-the-full-load.md), [the ordinary load's wait and cores](1000-the-ordinary-loads-wait-and-cores.md), [full links](1001-why-full-links-do-not-recover.md) |
 | The last check of 0.8.0 | [Figures](756-what-the-fixes-of-0.8.0-cost.md), [every target](1060-where-0.8.0-stands.md) |
 | Designs of 0.9.0 | [One history of maps](1110-one-history-of-maps.md), [a restore needs proofs](1120-a-restore-needs-proofs.md), [work whose size a caller chooses](1130-work-whose-size-a-caller-chooses.md), [closing connections](1140-one-class-closes-connections.md), [one rule for a client's results](1150-one-rule-for-a-clients-results.md) and [its two gaps](1155-two-gaps-that-stay-in-the-clients.md), [what a map means](1160-who-decides-what-a-map-means.md), [a centre's freshness](1170-a-centre-counts-in-its-results-freshness.md), [an old forwarder's place](1250-whose-is-an-old-forwarders-place.md), [a mark in doubt](1260-a-mark-in-doubt.md), [tests that hung on an order of events](1280-tests-that-hung-on-an-order-of-events.md) |
-| The speed of 0.9.0 | [Four changes for a shortage](1180-four-changes-for-a-shortage.md), [what the first fixes cost](1181-what-the-fixes-of-0.9.0-cost.md), [mirrors for scarce tags](1182-mirrors-for-scarce-tags.md), [fewer threads](1190-threads-on-five-machines.md), [opening and closing a mirror](1200-one-balance-opens-and-closes-a-mirror.md), [a member's row](1210-what-a-members-row-carries.md), [one-shot queries that widen](1211-one-shot-queries-that-widen.md), [the rest of a mix](1212-what-the-other-queries-of-a-mix-cost.md), [a mirror of a district](1220-a-mirror-of-a-district.md), [rehearsing a shortage](1221-rehearsing-a-shortage.md), [recompiling](1230-the-storm-of-recompiling.md), [a cold start](1231-the-compilers-at-a-cold-start.md), [an overload that ends](1240-an-overload-that-ends-with-its-cause.md), [work that lateness makes](1241-work-that-lateness-makes.md) |
+| The speed of 0.9.0 | [Four changes for a shortage](1180-four-changes-for-a-shortage.md), [what the first fixes cost](1181-what-the-fixes-of-0.9.0-cost.md), [mirrors for scarce tags](1182-mirrors-for-scarce-tags.md), [fewer threads](1190-threads-on-five-machines.md), [opening and closing a mirror](1200-one-balance-opens-and-closes-a-mirror.md), [a member's row](1210-what-a-members-row-carries.md), [one-shot queries that widen](1211-one-shot-queries-that-widen.md), [the rest of a mix](1212-what-the-other-queries-of-a-mix-cost.md), [a mirror of a district](1220-a-mirror-of-a-district.md), [rehearsing a shortage](1221-rehearsing-a-shortage.md), [recompiling](1230-the-storm-of-recompiling.md), [a cold start](1231-the-compilers-at-a-cold-start.md), [an overload that ends](1240-an-overload-that-ends-with-its-cause.md), [work that lateness makes](1241-work-that-lateness-makes.md), [200 machines](1290-the-question-for-200-machines.md), [threads for lasting work](1350-threads-for-lasting-work.md) |
+| Recovering, and telling the truth, in 0.9.0 | [Replay on all cores](1300-replay-on-all-cores.md), [a slow node takes itself out](1310-a-slow-node-takes-itself-out.md), [what stays open about slow nodes](1311-what-stays-open-about-slow-nodes.md), [one list of problems](1320-one-list-of-problems.md), [safe defaults](1321-safe-defaults-for-warnings.md) |
+| Callers in 0.9.0 | [Turns](1330-turns-for-callers.md), [no write overtakes a mark](1340-no-write-overtakes-a-mark.md), [parking in `ingest`, which lost](1341-ingest-parks-records-without-room.md), [what stays open](1342-what-stays-open-in-the-clients-and-ingest.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.

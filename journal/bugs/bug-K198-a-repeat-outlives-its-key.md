@@ -10,6 +10,6 @@
 
 **Cost.** Such a call ends as `unknown` after eight minutes, whatever its time for retries. The next write can then wait for up to 70 s in Python and TypeScript.
 
-**Not confirmed on real nodes.** The run that showed it was repeated once, and gave up when a call took over 60 s, presumably in that wait.
+**On real nodes.** The script that showed it gives a call only 60 s, and so quits in that wait. A second independent test ran a copy that gives 130 s, and the claim survived in Python and TypeScript. Java was not run.
 
 **Tests.** `OrderTest.noUnknownMarkIsSentForLongerThanItsKeyLasts`, and its twins.

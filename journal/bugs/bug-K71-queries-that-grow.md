@@ -16,3 +16,5 @@ Now one comes back to its own box, and asks for room only if it must widen. In t
 **Cost.** A subscriber whose queries do not fit now keeps its stream with some of them stale, and is not sent to another node.
 
 **Test.** `GatewayMemoryTest.aBurstOfQueriesThatGrowEndsNoStream` was expected to fail, and `thoseThatAreSetAsideInAShortageComeBackWhenItIsOver` failed with the first version. `QueryGatewayTest` asserted that such a stream ends, and now asserts that it stays, within the same memory.
+
+**What is left (K193).** A third independent test, run by a model, saw 2 to 8 of about 9,850 watches stay aside. A query that has lacked room may use only half of the overdraft, so borders that took more than that before do not all fit again. Giving it the whole would let the wide ones of a shortage push out healthy queries, and was not tried. `GatewayMemoryTest.soDoThoseOnBordersInAFullRoom` is expected to fail.

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.queries.Callers.OBJECTS;
 import static io.starling.cluster.queries.Callers.nearest;
 import static io.starling.cluster.queries.Callers.square;
@@ -11,6 +12,7 @@ import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayMemoryTest {
     private static final int MIDDLE = Town.STEPS * Town.STEP_E7 / 2;
@@ -68,6 +70,36 @@ final class GatewayMemoryTest {
         tagCarsInTheCorner(rig, "free");
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
         assertThat(subscriber.ending).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K193: a query that has lacked room gets less of it than it had before",
+            withExceptions = AssertionError.class)
+    void soDoThoseOnBordersInAFullRoom() {
+        Rig rig = new Rig(1, 10, 4 << 20);
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        tagAllCars(rig, "free");
+        for (int i = 0; i < 660; i++) {
+            Query.Builder query = nearest(i < 550 ? Town.STEP_E7 + i : MIDDLE, 3).toBuilder();
+            query.getFilterBuilder().addNone("taken").addNone("shuns-" + i);
+            subscriber.watch("q" + i, query.build(), false, 0);
+        }
+        checkState(rig.world.runUntil(subscriber::allFresh, millis(500)), "All must fit at first");
+        tagAllCars(rig, "taken");
+        rig.world.runFor(millis(3000));
+
+        tagAllCars(rig, "free");
+
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(10_000))).isTrue();
+    }
+
+    private static void tagAllCars(Rig rig, String tag) {
+        for (int car = 5; car < 10; car++) {
+            rig.town.report(car, MIDDLE, MIDDLE, tag);
+        }
+        tagCarsInTheCorner(rig, tag);
     }
 
     private static void tagCarsInTheCorner(Rig rig, String tag) {
