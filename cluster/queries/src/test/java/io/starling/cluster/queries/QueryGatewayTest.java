@@ -706,6 +706,27 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void whereNoneHasGrownAShortageOfMemoryEndsTheLargestStream() {
+        Rig rig = new Rig(9, OBJECTS, 16 << 20);
+        CheckingSubscriber modest = new CheckingSubscriber(rig);
+        modest.watch("q", nearest(0, 3), false, 0);
+        CheckingSubscriber greedy = new CheckingSubscriber(rig);
+        for (int i = 0; i < 1500; i++) {
+            Query.Builder query = nearest(Town.STEP_E7 + i, 1, 10).toBuilder();
+            query.getFilterBuilder().addNone("shuns-" + i);
+            greedy.watch("q" + i, query.build(), false, 0);
+        }
+        rig.world.runFor(millis(500));
+        var room = rig.world.node(Rig.GATEWAY).room();
+
+        room.charge(room.limitBytes() - room.usedBytes() + (64 << 10));
+        rig.world.runFor(millis(500));
+
+        assertThat(greedy.ending).contains("standing queries have reached their limit");
+        assertThat(modest.ending).isEmpty();
+    }
+
+    @Test
     void queriesThatOutgrowTheHeapAreSetAside() {
         Rig rig = new Rig(9, OBJECTS, 16 << 20);
         CheckingSubscriber modest = new CheckingSubscriber(rig);

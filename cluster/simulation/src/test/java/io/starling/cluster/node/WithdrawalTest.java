@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Door;
 import io.starling.cluster.port.Tickets;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow node that keeps all results stale closes its port, and then counts as dead. */
 class WithdrawalTest {
@@ -57,6 +59,34 @@ class WithdrawalTest {
         if (size < 12) {
             assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K29: a very far node needs several round trips to close its port",
+            withExceptions = AssertionError.class)
+    void evenOneThatIsVeryFarCostsUnderEightSeconds() {
+        start(5);
+        delay(victim, 1500);
+        write(8_000);
+
+        assertThat(write(5_000)).containsOnly(false);
+    }
+
+    @Test
+    void oneWhoseRegionsAloneAreBehindIsNamedAndStaysOpen() {
+        start(5);
+        List<String> problems = new ArrayList<>();
+        for (int step = 0; step < 40; step++) {
+            if (step % 10 == 0) {
+                world.node(victim).stall(Address.FIRST_HOST, millis(900));
+            }
+            write(100);
+            problems.addAll(nodes.status(leader).orElseThrow().getProblemsList());
+        }
+
+        assertThat(problems).anyMatch(problem -> problem.matches("The regions of " + victim + " are \\d+ ms behind."));
+        assertThat(closings).isEmpty();
     }
 
     @ParameterizedTest(name = "{0} ms each way")
