@@ -8,9 +8,11 @@ Found by the independent test of slow nodes, run by a model.
 
 **Fix.** The listener leaves the selector first, then empties the whole queue, and so closes at once.
 
-That did not suffice: the script still lost 27 writes in one close of two, by a way that was not found. Connections that are set up after the hang-up are the likeliest.
-So a node that takes itself out while it is over 150 ms behind with its sockets also fails a ticket for every space. **A clean stop of such a node has no such guard, and is still open.** Neither has a scripted test, since the way of the loss is not known. With the guard, six closes on real processes hid no write.
+The first form of that fix lost writes itself, as a second independent test found. Its poll threw in Netty's set of ready keys whenever the loop was busy, so the listener closed without emptying the queue. The poll now bypasses that set.
+Twelve clean stops of a starved node on real processes then reset no write, where two of four had.
+
+While that cause was unknown, a guard was added: a node that takes itself out while it is over 150 ms behind with its sockets fails a ticket for every space. It may now be needless, and has no scripted test.
 
 **Cost.** Results are stale for 10 s after a starved node has closed its port. One more poll at each close. A caller who connects between the last accept and the close is still reset, as at a node that dies. That is microseconds, unless the process is stopped just then.
 
-**Test.** `ListenerTest.nobodyGetsInOnceItHasClosedThoughItsLoopHasNotPolledSince`.
+**Test.** `ListenerTest.nobodyGetsInOnceItHasClosedThoughItsLoopHasNotPolledSince`, and `aBusyLoopStillTakesTheCallersWhoWaitAtItsClose`, which failed before the second fix.

@@ -156,7 +156,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         if (isRegistered()) {
             SelectionKey key = registration().attachment();
             key.cancel();
-            key.selector().selectNow();
+            key.selector().selectNow(ready -> {}); // Netty's own set of ready keys fails between its polls.
         }
     }
 

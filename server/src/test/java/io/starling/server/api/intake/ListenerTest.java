@@ -20,10 +20,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -71,6 +75,48 @@ class ListenerTest {
 
         assertThat(longestLagNanos).hasValueGreaterThan(MILLISECONDS.toNanos(CROWD * 100));
         assertThat(arrivals).containsOnly(Arrival.live(0));
+    }
+
+    /** It closes between a read and the next poll, while that socket is ready again. */
+    @Test
+    void aBusyLoopStillTakesTheCallersWhoWaitAtItsClose() throws Exception {
+        var accepted = new Semaphore(0);
+        var onRead = new AtomicReference<Callable<Boolean>>(() -> false);
+        var failure = new CompletableFuture<Optional<Throwable>>();
+        try (var first = new Socket();
+                var waiting = new Socket()) {
+            Channel listener = new ServerBootstrap()
+                    .group(loops.acceptor(), loops)
+                    .channelFactory(loops.listeners(false, () -> {}, connection -> {
+                        connection.pipeline().addLast(new SimpleChannelInboundHandler<ByteBuf>() {
+                            @Override
+                            protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                                var unused = context.executor().submit(onRead.getAndSet(() -> false));
+                            }
+                        });
+                        accepted.release();
+                    }))
+                    .childHandler(new ChannelInboundHandlerAdapter())
+                    .bind(InetAddress.getLoopbackAddress(), 0)
+                    .sync()
+                    .channel();
+            first.connect(listener.localAddress());
+            first.setTcpNoDelay(true);
+            accepted.acquire();
+            onRead.set(() -> {
+                first.getOutputStream().write(2);
+                waiting.connect(listener.localAddress());
+                var unused = listener.close().addListener(done -> failure.complete(Optional.ofNullable(done.cause())));
+                return true;
+            });
+
+            first.getOutputStream().write(1);
+
+            assertThat(failure.get()).isEmpty();
+            accepted.acquire();
+        } finally {
+            loops.shutdownGracefully(0, 1000, MILLISECONDS).sync();
+        }
     }
 
     @Test
