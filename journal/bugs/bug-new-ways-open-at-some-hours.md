@@ -8,9 +8,9 @@
 
 **Fix.** `Access` reads lists, and turns each rule that opens something at some time into a plain tag before any other rule sees it. `Signs` follows that order.
 
-A second independent test found that GraphHopper still opened `yes @ (06:00-10:00 AND disabled)`, and that only the last value of a list counted. It no longer sees conditions, and lists are read.
+A second independent test found that GraphHopper still opened `yes @ (06:00-10:00 AND disabled)`, and that only the last value of a list counted. It no longer sees conditions, and lists are read. A third found that this had closed seasonal roads, and those with two times joined by `AND`. Each part of a condition must now be a time, which a month is too.
 
-**Left as it is.** `motor_vehicle:backward=psv` is no value of that key, and closes nothing. Seasons without hours or weekdays open nothing.
+**Left as it is.** `motor_vehicle:backward=psv` is no value of that key, and closes nothing.
 
 **Cost.** One more look at each key of a way while a map is built.
 

@@ -22,8 +22,10 @@ final class Access {
     /** Some values and their condition, which may hold semicolons if it is in brackets. */
     private static final Pattern RULE = Pattern.compile("([^@]++)@((?:\\([^)]*\\)|[^;(]+)*+)");
 
-    private static final Pattern HOURS =
-            Pattern.compile("\\d:\\d\\d|\\b(Mo|Tu|We|Th|Fr|Sa|Su|PH|SH|sunrise|sunset|dawn|dusk)\\b");
+    private static final Pattern TIME =
+            Pattern.compile("\\d:\\d\\d|\\b(Mo|Tu|We|Th|Fr|Sa|Su|PH|SH|sunrise|sunset|dawn|dusk"
+                    + "|Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)\\b");
+    private static final Pattern AND = Pattern.compile("(?i)[\\s_]and[\\s_]");
 
     private Access() {}
 
@@ -59,7 +61,7 @@ final class Access {
     }
 
     private static boolean isOnlyATime(String condition) {
-        return HOURS.matcher(condition).find() && !condition.contains("AND");
+        return AND.splitAsStream(condition).allMatch(TIME.asPredicate());
     }
 
     private static List<String> listed(String value) {

@@ -53,6 +53,8 @@ class RoadRulesTest {
             car,  highway=road access=no access:conditional=no@(Mo;Tu);yes@(dusk-dawn), true, true
             car,  highway=road access=no access:conditional=destination;delivery@Sa, true, true
             car,  highway=road access=no access:conditional=yes@(06:00-10:00_AND_disabled), false, false
+            car,  highway=road access=no access:conditional=yes@(Sa-Su_and_10:00-18:00), true, true
+            car,  highway=road access=no access:conditional=yes@(May-Oct),   true,  true
             car,  highway=road motorcar=no vehicle:conditional=yes@Sa,       false, false
             car,  highway=road vehicle:forward=no vehicle:forward:conditional=yes@9:00-10:00, true, true
             car,  highway=road oneway=yes motorcar:conditional=yes@Sa,       true,  false
