@@ -1,4 +1,4 @@
-"""Nodes with TLS and tokens behind deploy/nginx.conf and deploy/haproxy.cfg, for the scripts in extra.d/."""
+"""Nodes with TLS and tokens behind deploy/nginx.conf and deploy/haproxy.cfg, for the scripts of .ci/run."""
 import contextlib
 import http.client
 import json

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The later release here knows one more level, in which nothing changes. Real builds meet in .ci/extra.d/upgrade. */
+/** The later release here knows one more level, in which nothing changes. Real builds meet in .ci/faults.d/upgrade. */
 class LevelsTest {
     private static final int OLD = Level.ofThisRelease();
     private static final int NEW = OLD + 1;
